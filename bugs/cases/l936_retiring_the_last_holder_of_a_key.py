@@ -15,16 +15,25 @@ def after_its_peer_lost_a_disk(control: bool) -> Faults:
     yield from retire_west(control, falls=False)
 
 
-@bug("L936", "open", "the acknowledged keys then got 400", seconds=30, programs=["cc"])
+@bug("L936", "fixed", seconds=30, programs=["cc"])
 def after_the_lifetime_has_fallen(control: bool) -> Faults:
     """The keys last a day, and later ones an hour. The command's clock is two hours on, and it alone dates the loss."""
     yield from retire_west(control, falls=True)
 
 
-def retire_west(control: bool, falls: bool) -> Faults:
+@bug("L936", "fixed", seconds=30, programs=["cc"])
+def after_it_has_fallen_only_on_the_machines(control: bool) -> Faults:
+    """As when an earlier release has signed the fall, no edition in the directory has the longer one."""
+    yield from retire_west(control, falls=True, is_signed=False)
+
+
+def retire_west(control: bool, falls: bool, is_signed: bool = True) -> Faults:
     with deploy(SHAPE) as net:
-        if falls:
+        if falls and is_signed:
             net.set_limits(*net.nodes, key_lifetime_s=86_400)
+        elif falls:
+            net.reload_limits(key_lifetime_s=86_400)
+            wait_for("each to take it", lambda: all("changed the configuration" in net.log(node) for node in net.nodes))
         keys = net.caller("alice").issue("bob", number=4)
         if falls:
             net.set_limits(*net.nodes, key_lifetime_s=3600)

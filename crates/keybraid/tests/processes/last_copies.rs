@@ -14,6 +14,8 @@ use keybraid_config::admin_api::{
 };
 use keybraid_core::Refusal;
 use keybraid_etsi::{ClientError, Key, Request};
+use keybraid_store::audit::Event;
+use keybraid_store::{Retention, Store};
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -524,4 +526,25 @@ async fn a_standby_whose_change_lost_a_race_leaves_no_key_with_one_copy() {
     run_in(&copy, "admin pull").succeeds();
     fleet.admin("pull").succeeds();
     assert!(outlives_the_disk(&mut fleet, &key).await, "the key is gone");
+}
+
+/// L936. Only the trail could show that `east` has lost a disk while a key of the silent node's was alive.
+#[tokio::test]
+async fn a_silent_node_is_not_retired_on_the_word_of_a_trail_that_is_shorter_than_a_keys_life() {
+    let mut fleet = Fleet::start(&sites()).await;
+    finish(&fleet.app_at("bob", "east"), &issue(&fleet, "alice", "bob").await).await;
+    fleet.processes.remove("east").unwrap().end(Signal::TERM).await;
+    let (folder, keep) = (fleet.folder("east"), Retention { megabytes: 1, ..Retention::default() });
+    let key = std::fs::read(folder.join("storage.key")).unwrap();
+    let (store, _) = Store::open(&folder.join("data"), key.trim_ascii(), keep).unwrap();
+    while store.audit().export(&Default::default()).unwrap().blocks[0].first == 0 {
+        let noise = |_| String::from_iter((0..1000).map(|_| rand::random_range('!'..='~')));
+        store.audit().record((0..200).map(noise).map(|by| Event::new("refused", by))).unwrap();
+    }
+    drop(store);
+    fleet.revive(&["east"]);
+    fleet.settle().await;
+    fleet.processes.remove("west").unwrap().end(Signal::TERM).await;
+    fleet.admin("evacuate west --to north --stopped");
+    fleet.admin("retire-node west").fails(2, "the trail of \"east\" goes back less than 3600 s");
 }

@@ -2,6 +2,7 @@
 //! These files can never be made again: if a test fails, the code needs a migration.
 
 mod crossings;
+mod rolling;
 mod tokens;
 mod waiting;
 
@@ -63,6 +64,10 @@ impl Released {
         Self::signed("format-4", "127.0.44.1").await
     }
 
+    async fn of_0_4_0() -> Self {
+        Self::signed("0.4.0", "127.0.140.1").await
+    }
+
     async fn each_before_format_5(test: impl AsyncFn(Self)) {
         test(Self::format_2()).await;
         test(Self::signed("format-3", "127.0.43.1").await).await;
@@ -73,6 +78,7 @@ impl Released {
         Self::each_before_format_5(&test).await;
         test(Self::signed("format-5", "127.0.45.1").await).await;
         test(Self::signed("format-6", "127.0.46.1").await).await;
+        test(Self::of_0_4_0().await).await;
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -87,6 +93,16 @@ impl Released {
         let config = self.path(&format!("machines/{machine}/{command}.toml"));
         let log = config.with_extension("log");
         Daemon::start(&[KEYBRAID, command, "--config", config.to_str().unwrap()], &log)
+    }
+
+    /// Returns once none waits for the rest, since a machine ends its connections as it converts.
+    async fn start_together(&self, machines: &[&str]) -> Vec<Daemon> {
+        let daemons = machines.iter().map(|machine| self.start("node", machine)).collect();
+        let operator = Operator::open(&self.path("operator")).unwrap();
+        for name in machines {
+            eventually(async || operator.machine_status(operator.map.machine_named(name)?).await).await;
+        }
+        daemons
     }
 
     fn run(&self, words: &str) -> Outcome {
@@ -342,7 +358,7 @@ async fn two_exports_that_name_no_machine_are_not_taken_for_one_machines() {
 
 #[test]
 fn a_signed_export_still_verifies() {
-    for released in ["format-3", "format-4", "format-5", "format-6"].map(unpack) {
+    for released in ["format-3", "format-4", "format-5", "format-6", "0.4.0"].map(unpack) {
         let [ca, export] =
             ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
         let verdict = keybraid(&[
@@ -390,7 +406,7 @@ async fn and_a_disk_that_is_lost_before_its_first_start() {
     let released = Released::signed("format-5", "127.0.45.1").await;
     std::fs::remove_dir_all(released.path("machines/west/data")).unwrap();
     let _links = released.start("links", "links");
-    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    let _nodes = released.start_together(&released.machines).await;
 
     let waiting = released.json("waiting.jsonl");
     let (alice, retry) = (released.app(&"alice".into()), Request::enc_keys("bob", 2, 512));
@@ -421,7 +437,7 @@ async fn and_one_that_is_too_recent_for_its_witnesses_to_call_old() {
     store.commit(&keybraid_core::Batch { writes: writes.collect(), audit: Vec::new() }).unwrap();
     drop(store);
     let _links = released.start("links", "links");
-    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    let _nodes = released.start_together(&released.machines).await;
 
     let key = released.json("waiting.jsonl").into_iter().find(|key| key["slave"] == "carol").unwrap();
     released.assert_is_collected(&key).await;

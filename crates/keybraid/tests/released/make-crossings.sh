@@ -49,5 +49,4 @@ for place in alice/west bob/east; do
 done
 sleep 6
 for machine in east.standby east west north south links; do stop TERM "$machine"; done
-# shellcheck disable=SC2119
-pack
+pack waiting.jsonl gone.jsonl

@@ -41,10 +41,10 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
     let optional =
         optional.chain(auditors.flat_map(|IdentityFiles { cert, key }| [cert, key])).chain(waiting);
     // A mask cannot be derived again once the CA has changed, or if that keeps its key.
-    let mut of_machines =
-        Vec::from_iter(deployment.map.machines().map(|it| deployment.bundle(it).mask_key()));
-    for machine in deployment.map.machines() {
-        of_machines.extend(gateway_files(&deployment.bundle(machine))?);
+    let mut of_machines = Vec::new();
+    for bundle in deployment.map.machines().map(|it| deployment.bundle(it)) {
+        of_machines.extend([bundle.mask_key(), bundle.second_mask_key()]);
+        of_machines.extend(gateway_files(&bundle)?);
     }
     of_machines.sort();
     of_machines.dedup();

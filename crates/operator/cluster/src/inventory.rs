@@ -116,6 +116,9 @@ pub(crate) struct NodeRecord {
     /// Sets its mask apart from that of any other node with its number. One from release 0.3.0 or before has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mask_salt: Option<String>,
+    /// The longest `key_lifetime_s` that it is known to have had, if that may exceed the one in its settings.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub past_lifetime_s: Option<u64>,
     /// Of its latest standby. The map says whether it still has that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby: Option<MachineRecord>,

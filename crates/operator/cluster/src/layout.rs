@@ -214,6 +214,10 @@ impl Bundle {
         self.folder.join(keybraid_config::MASK_FILE)
     }
 
+    pub fn second_mask_key(&self) -> PathBuf {
+        self.folder.join(keybraid_config::SECOND_MASK_FILE)
+    }
+
     /// The program and arguments that start it.
     pub fn start_command(&self, program: &Path) -> Vec<PathBuf> {
         vec![program.into(), self.command.into(), "--config".into(), self.config()]

@@ -48,6 +48,8 @@ pub struct Survey {
     /// Some machine has yet to fetch a moved master's tokens.
     pub awaits_tokens: bool,
     pub(crate) skip_callers: SkipCallers,
+    /// The longest that any key at each node may have.
+    pub(crate) lifetimes_s: BTreeMap<NodeId, u64>,
     /// The nodes that are ready to serve.
     pub ready: BTreeSet<NodeId>,
     /// By a gateway's machine, those that have yet to copy other operators' keys from it.
@@ -195,6 +197,7 @@ impl Operator {
             );
             survey.awaits_tokens |= !report.status.awaited_tokens.is_empty();
             survey.skip_callers.hear(machine.node, report.status.skip_callers);
+            survey.lifetimes_s.extend(report.status.longest_lifetime_s.map(|it| (machine.node, it)));
             survey.ready.extend(report.status.ready.then_some(machine.node));
             survey.recoveries.hear(machine.node, &report.status.recoveries);
             survey.certificates.insert(machine, report.revision.certificate);

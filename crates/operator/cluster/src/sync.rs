@@ -13,11 +13,11 @@ use keybraid_config::admin_api::{AWAITED_PATH, Revision, STATUS_PATH, StatusRepo
 use keybraid_config::{Edition, Head, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_core::{AlarmKind, MachineId};
 use keybraid_etsi::{ClientError, Request, StatusCode};
-use keybraid_tls::{Identity, Role};
+use keybraid_tls::{Authority, Identity, Role};
 use tokio::time::timeout;
 
 use crate::delivery::{SharedTexts, UPDATE_LIMIT, deliver, deliver_deltas, has_status};
-use crate::deployment::masks::derived_mask;
+use crate::deployment::masks::{derived_mask, salted_mask};
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
 use crate::{Deployment, Layout, Operator, Placement, Survey, files};
@@ -228,8 +228,18 @@ impl Operator {
         };
         let report: StatusReport = send(Request::get(STATUS_PATH)).await?.json()?;
         let mut own = self.own_files(&peer, shared.inventory.machine(machine))?;
-        if report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoMask) {
-            own.mask = self.mask_of(machine, &shared.inventory)?;
+        let bundle = self.layout.node(name);
+        let lacks_mask = report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoMask);
+        if lacks_mask {
+            own.mask =
+                self.mask_in(&bundle.mask_key(), |ca| derived_mask(ca, &shared.inventory, machine.node))?;
+        }
+        // It cannot miss the second until it has the map that gives it one.
+        if let Some(salt) = &self.map.nodes[machine.node.index()].second_mask_salt
+            && (lacks_mask || report.revision.map != shared.files[&SharedFile::Map].0)
+        {
+            own.second_mask =
+                self.mask_in(&bundle.second_mask_key(), |ca| salted_mask(ca, machine.node, Some(salt)))?;
         }
         deliver(&mut send, (shared.edition.as_ref(), &shared.files), own, &report.revision).await?;
         for alone in
@@ -247,12 +257,10 @@ impl Operator {
     }
 
     /// A bundle gets its own at the directory's next change.
-    fn mask_of(&self, machine: MachineId, inventory: &Inventory) -> Result<Option<String>> {
-        let path = self.layout.node(&self.map.machine_name(machine)).mask_key();
+    fn mask_in(&self, path: &Path, derive: impl Fn(&Authority) -> String) -> Result<Option<String>> {
         match path.exists() {
-            true => files::read(&path).map(Some),
-            false => Ok(Deployment::load_authority(&self.layout)?
-                .map(|ca| derived_mask(&ca, inventory, machine.node))),
+            true => files::read(path).map(Some),
+            false => Ok(Deployment::load_authority(&self.layout)?.as_ref().map(derive)),
         }
     }
 

@@ -46,7 +46,7 @@ pub use index::{AppIndex, Enrolment};
 pub use introduction::Introduction;
 pub use loaded::Loaded;
 pub use map::{MAP_FORMAT, MapLink, MapNode, MapStandby, NetworkMap, STANDBY_SUFFIX};
-pub use mask::{MASK_FILE, erase_masks_before, parse_mask};
+pub use mask::{MASK_FILE, SECOND_MASK_FILE, erase_masks_before, parse_mask};
 pub use order::{Act, Order, Terms};
 pub use piece::{PIECE_BYTES, Piece, PieceText};
 pub use remembered::remember_revocations;

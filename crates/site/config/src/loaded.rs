@@ -18,7 +18,7 @@ use super::files::{Device, Files};
 use super::folder::{Folder, Replacement};
 use super::index::AppIndex;
 use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
-use super::mask::{MASK_FILE, own_mask, parse_mask};
+use super::mask::{MASK_FILE, SECOND_MASK_FILE, own_masks};
 use super::past::{Past, witness_lists};
 use super::piece::{Piece, PieceText};
 use super::revocations::Revocations;
@@ -177,9 +177,15 @@ impl Loaded {
         let is_spared = files.replacements.iter().all(|file| folder.join(&file.path) != storage_key);
         ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
         let uses = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
-        for name in
-            [EDITION_FILE, ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, MASK_FILE, SharedFile::Records.name()]
-        {
+        for name in [
+            EDITION_FILE,
+            ASIDE_FILE,
+            AWAITED_FILE,
+            DELTAS_FILE,
+            MASK_FILE,
+            SECOND_MASK_FILE,
+            SharedFile::Records.name(),
+        ] {
             let is_used = uses.iter().any(|path| folder.join(path) == folder.join(name))
                 || update.device_files.contains_key(name);
             ensure!(!is_used, "{}: the node keeps {name} for its own use", settings_path.display());
@@ -191,12 +197,7 @@ impl Loaded {
             listed.withdrawn.applications.add(&delta.revocations().withdrawn.applications);
         }
         let listed = Arc::new(listed);
-        let own_mask = match (own_mask(folder)?, update.mask.as_deref()) {
-            (None, sent @ Some(_)) => {
-                Some(files.parse(Path::new(MASK_FILE), sent, |it| parse_mask(it.as_bytes()))?)
-            }
-            (own, _) => own,
-        };
+        let own_mask = own_masks(folder, &mut files, update, &map.nodes[id.index()])?;
         let loaded = Self {
             core: keybraid_core::Config {
                 id,
@@ -439,7 +440,9 @@ impl Loaded {
     pub fn alarms(&self) -> impl Iterator<Item = AlarmKind> + use<> {
         let is_expected = |it: &Edition| self.approvals.is_some() && it.only_revokes_applications();
         let conflict = self.editions.rivals().find(|it| !is_expected(it)).map(|_| AlarmKind::ConfigConflict);
-        let no_mask = self.core.own_mask.is_none().then_some(AlarmKind::NoMask);
+        let needs_second = self.nodes[self.core.id.index()].second_mask_salt.is_some();
+        let lacks_mask = self.core.own_mask.as_ref().is_none_or(|masks| needs_second && !masks.has_second());
+        let no_mask = lacks_mask.then_some(AlarmKind::NoMask);
         conflict.into_iter().chain(self.is_behind().then_some(AlarmKind::ConfigBehind)).chain(no_mask)
     }
 

@@ -76,6 +76,9 @@ pub struct MapNode {
     /// Its present and former lists of witnesses, if it may be recovered. Others believe a quorum of any that says it was.
     #[serde(default, skip_serializing_if = "is_default")]
     pub witness_lists: Vec<Vec<String>>,
+    /// It needs a [second mask](keybraid_core::masks), which the operator derives with this.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub second_mask_salt: Option<String>,
 }
 
 /// Where a node's second machine is. The members are as in [`MapNode`].

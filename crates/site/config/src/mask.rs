@@ -8,17 +8,38 @@ use keybraid_core::hybrid::Mixer;
 use keybraid_core::masks::{Epoch, Masks};
 use zeroize::Zeroizing;
 
+use crate::files::Files;
 use crate::folder::Folder;
+use crate::{MapNode, Update};
 
 /// Beside `node.toml`, so that it outlives the data folder.
 pub const MASK_FILE: &str = "mask.key";
+/// Only for a node to which the map gives a [second mask](keybraid_core::masks). It is never rewritten.
+pub const SECOND_MASK_FILE: &str = "second-mask.key";
 const LEAST_CHARACTERS: usize = 32;
 /// Begins a file that the node has written. The first epoch that it has follows, and that mask in hex.
 const RENEWED: &str = "epoch ";
 
+/// A machine takes each from `update` only if it has none, since keys may be wrapped under its own.
+pub(crate) fn own_masks(
+    folder: &Folder,
+    files: &mut Files,
+    update: &Update,
+    node: &MapNode,
+) -> Result<Option<Masks>> {
+    let mut read = |name, sent: Option<&str>| match (read_mask(folder, name)?, sent) {
+        (None, Some(_)) => files.parse(Path::new(name), sent, |it| parse_mask(it.as_bytes())).map(Some),
+        (own, _) => Ok(own),
+    };
+    let first = read(MASK_FILE, update.mask.as_deref())?;
+    let sent = update.second_mask.as_deref().filter(|_| node.second_mask_salt.is_some());
+    let second = read(SECOND_MASK_FILE, sent)?.map(|it| it.at(0).1);
+    Ok(first.map(|masks| masks.with_second(second)))
+}
+
 /// `None` if the bundle has no such file.
-pub(crate) fn own_mask(folder: &Folder) -> Result<Option<Masks>> {
-    let path = folder.join(MASK_FILE);
+fn read_mask(folder: &Folder, name: &str) -> Result<Option<Masks>> {
+    let path = folder.join(name);
     let text = match folder.bytes(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => Zeroizing::new(read.with_context(|| path.display().to_string())?),
@@ -44,7 +65,9 @@ fn parse_renewed(text: &[u8]) -> Option<Masks> {
 /// Rewrites the file, so that it gives no mask before this one.
 pub fn erase_masks_before(folder: &Folder, epoch: Epoch) -> Result<()> {
     let folder = folder.reopen()?;
-    let Some(masks) = own_mask(&folder)?.filter(|masks| masks.first() < epoch) else { return Ok(()) };
+    let Some(masks) = read_mask(&folder, MASK_FILE)?.filter(|masks| masks.first() < epoch) else {
+        return Ok(());
+    };
     let digits = Zeroizing::new(hex::encode(masks.at(epoch).1.0.as_slice()));
     let text = Zeroizing::new([RENEWED, &epoch.to_string(), " ", &digits, "\n"].concat());
     folder.replace(Vec::from_iter(folder.replacement(Path::new(MASK_FILE), &text))).map(drop)
@@ -59,10 +82,10 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let (path, secret) = (scratch.path().join(MASK_FILE), "7".repeat(64));
         let folder = Folder::plain(&scratch.path().join("node.toml"));
-        assert!(own_mask(&folder).unwrap().is_none());
+        assert!(read_mask(&folder, MASK_FILE).unwrap().is_none());
         let name_of = |text: &str| {
             std::fs::write(&path, text).unwrap();
-            own_mask(&folder).map(|mask| mask.unwrap().at(0).0)
+            read_mask(&folder, MASK_FILE).map(|mask| mask.unwrap().at(0).0)
         };
         assert_eq!(name_of(&secret).unwrap(), name_of(&format!("\u{feff}{secret}\r\n")).unwrap());
         assert_ne!(name_of(&secret).unwrap(), name_of(&secret[1..]).unwrap());
@@ -75,9 +98,9 @@ mod tests {
         let (path, folder) =
             (scratch.path().join(MASK_FILE), Folder::plain(&scratch.path().join("node.toml")));
         std::fs::write(&path, "7".repeat(64)).unwrap();
-        let old = own_mask(&folder).unwrap().unwrap();
+        let old = read_mask(&folder, MASK_FILE).unwrap().unwrap();
         [2, 5, 3].into_iter().for_each(|epoch| erase_masks_before(&folder, epoch).unwrap());
-        let new = own_mask(&folder).unwrap().unwrap();
+        let new = read_mask(&folder, MASK_FILE).unwrap().unwrap();
         assert_eq!([4, 5, 9].map(|epoch| new.named(old.at(epoch).0).is_some()), [false, true, true]);
         assert_eq!(std::fs::read_dir(scratch.path()).unwrap().count(), 1);
         let text = std::fs::read(&path).unwrap();

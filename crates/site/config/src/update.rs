@@ -57,6 +57,9 @@ pub struct Update {
     /// `mask.key`. A machine that has one keeps it, since keys may be wrapped under that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mask: Option<String>,
+    /// `second-mask.key`, likewise. Whoever chooses it learns nothing by that, so it needs no approval of its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub second_mask: Option<String>,
 }
 
 impl Update {
@@ -99,7 +102,7 @@ impl Update {
     }
 
     pub(super) fn has_own_files(&self) -> bool {
-        [&self.settings, &self.cert, &self.key, &self.mask].iter().any(|it| it.is_some())
+        [&self.settings, &self.cert, &self.key, &self.mask, &self.second_mask].iter().any(|it| it.is_some())
             || !self.device_files.is_empty()
     }
 }

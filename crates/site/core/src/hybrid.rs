@@ -28,6 +28,7 @@ enum Use {
     HeirsMask = 8,
     NextMask = 9,
     Voucher = 10,
+    SecondMask = 11,
 }
 
 /// The length of a name, in the form that HKDF takes.
@@ -47,6 +48,10 @@ impl Mixer {
 
     pub(crate) fn next_mask(&self) -> Self {
         self.derive(Use::NextMask, &[])
+    }
+
+    pub(crate) fn with_second_mask(&self, second: &Self) -> Self {
+        self.derive(Use::SecondMask, &*second.0)
     }
 
     /// From a node's own mask, the one for the slaves whose recovery node this is.

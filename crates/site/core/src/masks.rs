@@ -1,6 +1,9 @@
 //! A node's own masks, one for each **epoch**. Each is drawn from the one before, and gives nothing of that away.
 //!
 //! So a machine can erase those that no key needs, and a copy of any age still opens every later wrap.
+//!
+//! Another node may have the same masks as one that release 0.3.0 added. Such a node gets a **second mask**, which is mixed
+//! into each of them. Unmixed, they only open what was wrapped before that.
 
 use std::sync::{Arc, Mutex};
 
@@ -21,11 +24,20 @@ pub struct Masks {
     first: Epoch,
     /// From `first` on, as far as any has been asked for.
     drawn: Arc<Mutex<Vec<Mixer>>>,
+    second: Option<Mixer>,
 }
 
 impl Masks {
     pub fn new(first: Epoch, mask: Mixer) -> Self {
-        Self { first, drawn: Arc::new(Mutex::new(vec![mask])) }
+        Self { first, drawn: Arc::new(Mutex::new(vec![mask])), second: None }
+    }
+
+    pub fn with_second(self, second: Option<Mixer>) -> Self {
+        Self { second, ..self }
+    }
+
+    pub fn has_second(&self) -> bool {
+        self.second.is_some()
     }
 
     pub fn first(&self) -> Epoch {
@@ -34,6 +46,15 @@ impl Masks {
 
     /// That of this epoch, or the first if that is later.
     pub fn at(&self, epoch: Epoch) -> (MaskName, Mixer) {
+        let (name, mask) = self.unmixed_at(epoch);
+        match &self.second {
+            Some(second) => with_name(epoch_of(name), mask.with_second_mask(second)),
+            None => (name, mask),
+        }
+    }
+
+    /// The same, without any second mask.
+    pub fn unmixed_at(&self, epoch: Epoch) -> (MaskName, Mixer) {
         let epoch = epoch.max(self.first);
         let (index, mut drawn) =
             (usize::from(epoch - self.first), self.drawn.lock().expect("no holder panics"));
@@ -41,20 +62,29 @@ impl Masks {
             let next = drawn[last].next_mask();
             drawn.push(next);
         }
-        let mut name: MaskName = drawn[index].name(&[]);
-        name[..size_of::<Epoch>()].copy_from_slice(&epoch.to_be_bytes());
-        (name, drawn[index].clone())
+        with_name(epoch, drawn[index].clone())
     }
 
     /// `None` if it has been erased, or was never one of these.
     pub fn named(&self, name: MaskName) -> Option<Mixer> {
-        let (own, mask) = self.at(epoch_of(name));
-        (own == name).then_some(mask)
+        let mut both = [Self::at, Self::unmixed_at].into_iter().map(|at| at(self, epoch_of(name)));
+        both.find_map(|(own, mask)| (own == name).then_some(mask))
+    }
+
+    /// Whether another node may have that one.
+    pub fn may_be_shared(&self, name: MaskName) -> bool {
+        self.has_second() && self.unmixed_at(epoch_of(name)).0 == name
     }
 
     pub fn without_those_before(&self, epoch: Epoch) -> Self {
-        Self::new(epoch.max(self.first), self.at(epoch).1)
+        Self::new(epoch.max(self.first), self.unmixed_at(epoch).1).with_second(self.second.clone())
     }
+}
+
+fn with_name(epoch: Epoch, mask: Mixer) -> (MaskName, Mixer) {
+    let mut name: MaskName = mask.name(&[]);
+    name[..size_of::<Epoch>()].copy_from_slice(&epoch.to_be_bytes());
+    (name, mask)
 }
 
 #[cfg(test)]
@@ -71,5 +101,19 @@ mod tests {
             assert!(other.named(name).is_none());
         }
         assert_ne!(old.at(2).1.0, old.at(3).1.0);
+    }
+
+    #[test]
+    fn a_second_mask_sets_each_epoch_apart_and_outlasts_a_renewal() {
+        let shared = Masks::new(0, Mixer(Box::new([1; _])));
+        let [own, twin] = [2, 3].map(|byte| shared.clone().with_second(Some(Mixer(Box::new([byte; _])))));
+        let renewed = own.without_those_before(3);
+        for epoch in [0, 3, 4] {
+            let [(name, mask), (earlier, _)] = [&own, &shared].map(|masks| masks.at(epoch));
+            assert!(shared.named(name).is_none() && twin.named(name).is_none());
+            assert_eq!(renewed.named(name).map(|it| *it.0), (epoch >= 3).then_some(*mask.0));
+            assert_eq!(renewed.named(earlier).is_some(), epoch >= 3);
+            assert!(own.may_be_shared(earlier) && !own.may_be_shared(name));
+        }
     }
 }

@@ -4,15 +4,10 @@
 //! its second half is the start of such a token.
 
 use crate::RetryToken;
-use crate::topology::Topology;
-use crate::wire::WITH_FATES;
 
 const HALF: usize = size_of::<RetryToken>() / 2;
 
-pub fn slaves_token(topology: &Topology, of_name: RetryToken, of_these_ids: RetryToken) -> RetryToken {
-    if !topology.allows(WITH_FATES) {
-        return of_these_ids;
-    }
+pub fn slaves_token(of_name: RetryToken, of_these_ids: RetryToken) -> RetryToken {
     let mut token = of_name;
     token[HALF..].copy_from_slice(&of_these_ids[..HALF]);
     token
@@ -27,19 +22,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_retry_is_known_across_finalise() {
-        let under = |protocol, name, ids| {
-            let mut topology = Topology::default();
-            topology.protocol = Some(protocol);
-            slaves_token(&topology, [name; 16], [ids; 16])
-        };
-        let (earlier, present) = (under(WITH_FATES - 1, 1, 2), under(WITH_FATES, 1, 2));
-        assert_eq!(earlier, [2; 16]);
+    fn a_retry_is_known_by_a_token_that_an_earlier_release_stored() {
+        let token = |name, ids| slaves_token([name; 16], [ids; 16]);
+        let (earlier, present) = ([2; 16], token(1, 2));
         assert!(is_same_call(&earlier, &present) && is_same_call(&present, &earlier));
-        assert!(is_same_call(&present, &under(WITH_FATES, 1, 3)));
-        assert!(
-            !is_same_call(&present, &under(WITH_FATES, 4, 5))
-                && !is_same_call(&earlier, &under(WITH_FATES, 4, 5))
-        );
+        assert!(is_same_call(&present, &token(1, 3)));
+        assert!(!is_same_call(&present, &token(4, 5)) && !is_same_call(&earlier, &token(4, 5)));
     }
 }

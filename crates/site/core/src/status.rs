@@ -52,6 +52,9 @@ pub struct NodeStatus {
     /// that does not run the node.
     #[serde(default)]
     pub skip_callers: Option<Vec<(AppName, u32)>>,
+    /// Its setting, or a longer one that keys still have. `None` likewise, and from release 0.4.0.
+    #[serde(default)]
+    pub longest_lifetime_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

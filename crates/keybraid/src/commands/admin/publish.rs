@@ -59,6 +59,7 @@ impl Publication {
             deployment.note_keys_left_behind(survey).await?;
             deployment.note_upgraded(survey)?;
             deployment.note_holders();
+            deployment.note_lifetimes(survey);
         }
         if deployment.revokes_an_application() {
             // A revocation does not wait a second time for a machine that is silent.

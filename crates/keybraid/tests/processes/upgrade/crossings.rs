@@ -1,10 +1,13 @@
-//! The keys that release 0.3.0's gateway took in, for a slave at its own node and one elsewhere.
+//! The keys that an earlier release's gateway took in, for a slave at its own node and one elsewhere.
 
 use super::*;
 
+const RECORDED: [(&str, &str); 2] =
+    [("format-6-crossings", "127.0.46.5"), ("0.4.0-crossings", "127.0.140.5")];
+
 async fn assert_only_waiting_keys_are_collected(released: Released) {
     let _links = released.start("links", "links");
-    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    let _nodes = released.start_together(&released.machines).await;
     for key in &released.json("waiting.jsonl") {
         released.assert_is_collected(key).await;
     }
@@ -16,14 +19,18 @@ async fn assert_only_waiting_keys_are_collected(released: Released) {
 
 #[tokio::test]
 async fn they_can_be_collected() {
-    assert_only_waiting_keys_are_collected(Released::signed("format-6-crossings", "127.0.46.5").await).await;
+    for (name, host) in RECORDED {
+        assert_only_waiting_keys_are_collected(Released::signed(name, host).await).await;
+    }
 }
 
 #[tokio::test]
 async fn they_outlive_a_book_that_is_lost_before_the_upgrade() {
-    let released = Released::signed("format-6-crossings", "127.0.46.5").await;
-    for file in ["crossings.db", "crossings.db-wal", "crossings.db-shm"] {
-        _ = std::fs::remove_file(released.path("machines/west/data").join(file));
+    for (name, host) in RECORDED {
+        let released = Released::signed(name, host).await;
+        for file in ["crossings.db", "crossings.db-wal", "crossings.db-shm"] {
+            _ = std::fs::remove_file(released.path("machines/west/data").join(file));
+        }
+        assert_only_waiting_keys_are_collected(released).await;
     }
-    assert_only_waiting_keys_are_collected(released).await;
 }

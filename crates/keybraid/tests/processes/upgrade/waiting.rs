@@ -47,7 +47,7 @@ async fn start_among_older_machines(released: Released) {
     let log = std::fs::read_to_string(released.path("machines/east.standby/node.log")).unwrap();
     assert!(log.contains("\"south\" runs an earlier release"), "{log}");
 
-    released.run("admin finalise --force").fails(1, "\"south\"");
+    released.run("admin finalise --force").fails(1, "south");
     running.extend([released.start("node", "south"), released.start("links", "links")]);
     until("the last one joins by itself", async || operator.status(NodeId(2)).await.is_ok()).await;
     until("it is in force", async || released.run("admin finalise").code == Some(0)).await;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use keybraid_config::NodeSettings;
 use keybraid_config::admin_api::AUDIT_PATH;
-use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Limits, MachineId, NodeId};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject, MachineId, NodeId};
 use keybraid_etsi::Request;
 use keybraid_store::audit::{AuditPage, AuditQuery, Gap, GapCause};
 use keybraid_tls::now_unix_s;
@@ -23,12 +23,8 @@ impl Operator {
         silent: NodeId,
     ) -> Result<()> {
         let name = deployment.name(node);
-        let settings =
-            |node| files::parse(&self.layout.node(deployment.name(node)).config(), NodeSettings::parse);
-        let (own, theirs) = (settings(node)?, settings(silent).map(|it| it.limits).unwrap_or_default());
-        // A fall holds only for later keys.
-        let lifetime_s =
-            own.limits.key_lifetime_s.max(theirs.key_lifetime_s).max(Limits::default().key_lifetime_s);
+        let own = files::parse(&self.layout.node(name).config(), NodeSettings::parse)?;
+        let lifetime_s = deployment.longest_lifetime_s(node).max(deployment.longest_lifetime_s(silent));
         // Only its witnesses can tell an empty disk from a first one.
         let is_gone = |name: &String| self.map.nodes.iter().any(|it| it.name == *name && it.is_gone());
         let is_unremembered = own.former_witnesses.iter().any(|list| list.iter().all(is_gone));
@@ -60,10 +56,10 @@ impl Operator {
         Ok(())
     }
 
+    /// Fails if the trail no longer goes back so far.
     async fn gaps(&self, machine: MachineId, within_s: u64) -> Result<Vec<Gap>> {
         let since_ms = Some(u64::try_from(now_unix_s())?.saturating_sub(within_s) * 1000);
-        let (mut gaps, mut next) = (Vec::new(), Some(0));
-        while let Some(from) = next {
+        let ask = async |from| {
             let query = AuditQuery {
                 events: Some(vec!["rolled-back".into()]),
                 since_ms,
@@ -71,7 +67,17 @@ impl Operator {
                 ..AuditQuery::default()
             };
             let request = Request::post(AUDIT_PATH, serde_json::to_vec(&query)?);
-            let page: AuditPage = self.call_machine(machine, &request).await?.json()?;
+            anyhow::Ok(self.call_machine(machine, &request).await?.json::<AuditPage>()?)
+        };
+        // A new disk begins with entry 0, so any later beginning is retention's.
+        ensure!(
+            ask(1).await?.gaps.iter().all(|it| it.cause != GapCause::Beginning),
+            "the trail of {:?} goes back less than {within_s} s, which a key may last. Start the silent node, or raise `[audit]` and wait",
+            self.map.machine_name(machine)
+        );
+        let (mut gaps, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page = ask(from).await?;
             gaps.extend(page.gaps);
             next = page.next.filter(|next| *next > from);
         }

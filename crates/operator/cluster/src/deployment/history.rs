@@ -1,5 +1,7 @@
 //! What the directory's last edition holds.
 
+mod lifetimes;
+
 use anyhow::Result;
 use keybraid_config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
 

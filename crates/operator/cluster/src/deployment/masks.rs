@@ -2,12 +2,13 @@
 //!
 //! A node's machines, and those that replace them, need the same. So it is derived from the CA's key if it can be, and any
 //! copy of the directory then makes the same. No other node may have it, whether that took the same number in a race or is in
-//! another network under the same CA.
+//! another network under the same CA. Release 0.3.0 did not see to that, so its nodes get a `second-mask.key` too.
 
 use std::path::PathBuf;
 
 use keybraid_config::sha256_hex;
 use keybraid_core::hybrid::Mixer;
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_core::{MachineId, NodeId};
 use keybraid_tls::Authority;
 
@@ -43,22 +44,41 @@ impl Deployment {
         added.filter_map(|it| self.stray_mask(&new.map.machine_name(it))).collect()
     }
 
-    pub(super) fn give_mask_key(&self, change: &mut Transaction, machine: MachineId) {
-        let [own, partners] = [machine, machine.partner()].map(|it| self.bundle(it).mask_key());
-        if change.will_exist(&own) {
+    pub(super) fn salt_second_masks(&mut self) {
+        if !self.map.formats.allows(AFTER_0_4) {
             return;
         }
-        let drawn = || hex::encode(rand::random::<[u8; 32]>());
-        let made =
-            self.authority.as_ref().map_or_else(drawn, |ca| derived_mask(ca, &self.inventory, machine.node));
-        let text = change.read(&partners).unwrap_or(made.into());
-        change.write(own, text);
+        for node in self.nodes_in_service() {
+            let (record, entry) = (&self.inventory.nodes[node.index()], &self.map.nodes[node.index()]);
+            if record.mask_salt.is_none() && entry.second_mask_salt.is_none() {
+                self.map.nodes[node.index()].second_mask_salt = Some(self.mask_salt(&entry.name));
+            }
+        }
+    }
+
+    pub(super) fn give_masks(&self, change: &mut Transaction, machine: MachineId) {
+        let (node, bundles) = (machine.node, [machine, machine.partner()].map(|it| self.bundle(it)));
+        let mut give = |[own, partners]: [PathBuf; 2], derive: &dyn Fn(&Authority) -> String| {
+            if !change.will_exist(&own) {
+                let drawn = || hex::encode(rand::random::<[u8; 32]>());
+                let made = self.authority.as_ref().map_or_else(drawn, derive);
+                let text = change.read(&partners).unwrap_or(made.into());
+                change.write(own, text);
+            }
+        };
+        give(bundles.each_ref().map(|it| it.mask_key()), &|ca| derived_mask(ca, &self.inventory, node));
+        if let Some(salt) = &self.map.nodes[node.index()].second_mask_salt {
+            give(bundles.each_ref().map(|it| it.second_mask_key()), &|ca| salted_mask(ca, node, Some(salt)));
+        }
     }
 }
 
 pub(crate) fn derived_mask(ca: &Authority, inventory: &Inventory, node: NodeId) -> String {
-    let salt =
-        inventory.nodes[node.index()].mask_salt.as_ref().map_or(String::new(), |salt| format!(" {salt}"));
-    let label = format!("keybraid mask of node {}{salt}", node.0);
+    salted_mask(ca, node, inventory.nodes[node.index()].mask_salt.as_deref())
+}
+
+pub(crate) fn salted_mask(ca: &Authority, node: NodeId, salt: Option<&str>) -> String {
+    let label =
+        format!("keybraid mask of node {}{}", node.0, salt.map_or(String::new(), |it| format!(" {it}")));
     hex::encode(Mixer::extract(&label, ca.pem().key.as_bytes()).0.as_slice())
 }

@@ -56,6 +56,8 @@ impl Deployment {
         self.record_withdrawals()?;
         self.book_guarantees()?;
         self.list_witnesses()?;
+        self.salt_second_masks();
+        self.note_fallen_lifetimes()?;
         self.pin_keys()?;
         let directory = directory_text(&self.applications);
         let stage = || {
@@ -320,7 +322,7 @@ impl Deployment {
         for machine in machines.iter().filter(|machine| self.unsaved.new_disks.contains(machine)) {
             change.write(self.bundle(*machine).storage_key(), hex::encode(rand::random::<[u8; 32]>()));
         }
-        self.map.machines().for_each(|machine| self.give_mask_key(change, machine));
+        self.map.machines().for_each(|machine| self.give_masks(change, machine));
         let auditors = self.inventory.auditors.iter().map(|name| self.layout.of_auditor(name).root().into());
         for folder in auditors.chain([self.layout.load_kit()]) {
             share(change, &[SharedFile::Ca.name(), SharedFile::Map.name()], &folder);

@@ -59,6 +59,3 @@ pub const PROTOCOL_VERSION: u32 = AFTER_0_4;
 /// The first after release 0.4.0's. Whatever that release could not read or act on, whether sent, stored or signed, waits
 /// until this is [in force](crate::Topology::allows).
 pub const AFTER_0_4: u32 = 6;
-
-/// The first after release 0.3.0's. It has [`Fates`] and [`TokenPage`].
-pub const WITH_FATES: u32 = 5;

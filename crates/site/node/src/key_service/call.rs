@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served, ShortFingerprint, Topology, slaves_token};
+use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served, ShortFingerprint, slaves_token};
 use keybraid_https::Turn;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -77,7 +77,7 @@ pub enum Rejection {
 impl Call {
     /// It covers what the call means and not how it was written, so a retry may be worded otherwise.
     /// Tokens are stored, so what goes into one cannot change.
-    pub(super) fn retry_token(&self, topology: &Topology) -> Option<RetryToken> {
+    pub(super) fn retry_token(&self) -> Option<RetryToken> {
         match &self.ask {
             Ask::Supply => None,
             Ask::NewKeys { count, key_bytes, shielded } => {
@@ -87,7 +87,7 @@ impl Call {
             Ask::Collect(ids) => {
                 let of_these_ids =
                     self.digest(&format!("{:?}", Vec::from_iter(ids.iter().map(|id| id.0))))?;
-                Some(slaves_token(topology, self.digest("")?, of_these_ids))
+                Some(slaves_token(self.digest("")?, of_these_ids))
             }
         }
     }

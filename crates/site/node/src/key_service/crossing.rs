@@ -39,7 +39,7 @@ impl KeyService {
         config: &Loaded,
         mut call: Call,
     ) -> Result<(Answer, Option<Receipt>), Rejection> {
-        let (came, retry) = (Instant::now() - call.turn.waited, call.retry_token(&config.core.topology));
+        let (came, retry) = (Instant::now() - call.turn.waited, call.retry_token());
         let asker = Asker::of(&call);
         let pair = Pair { master: asker.pair[0].to_string(), slave: asker.pair[1].to_string() };
         let reject = |failure: Failure| match failure {

@@ -87,7 +87,7 @@ impl KeyService {
         let call = call_of([pair.slave.clone(), pair.master.clone()], Ask::Collect(ids.clone()), may_repeat);
         Input::Replied {
             ids,
-            progress: call.retry_token(&config.core.topology).map_or(Progress::Read, Progress::ReadUnder),
+            progress: call.retry_token().map_or(Progress::Read, Progress::ReadUnder),
         }
     }
 

@@ -75,3 +75,25 @@ fn keys_are_wrapped_anew_under_a_mask_that_their_node_is_given_later() {
     net.restart(&[A], DiskFate::Empty);
     net.collect_within(5 * SECOND, &pair, &keys);
 }
+
+/// K733. Its only keeper has the same `mask.key`, and could have made up the earlier key's token.
+#[test]
+fn a_second_mask_hides_later_keys_from_a_node_with_the_same_first_and_loses_no_earlier_one() {
+    let mut net = keeping_trails(Net::warm_with(&[(A, R1)], Limits::default()));
+    let [early, late] = [1, 2].map(|token| within_a().with(|it| it.retry = Some([token; 16])));
+    let (before, shared) = (net.ask(&early).unwrap(), net.world().config(A).own_mask.clone());
+    let own = shared.clone().map(|masks| masks.with_second(Some(Mixer(Box::new([7; _])))));
+    net.world().reconfigure(A, |config| config.own_mask = own);
+    net.wait(SECOND);
+    let after = net.ask(&late).unwrap();
+    let twin = Attacker { trusted: &[A], has_pad: true, own_mask: shared };
+    assert_eq!(twin.share_recovered(&net, &before, 1), 1.0);
+    assert!(twin.share_recovered(&net, &after, 1) < BY_CHANCE);
+
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    assert_eq!(refusal(&net.ask(&early)), Some(Refusal::CatchingUp));
+    assert_eq!(net.ask(&late).unwrap().keys, after.keys);
+    net.collect_within(SECOND, &early, &before);
+    net.collect_within(SECOND, &late, &after);
+}

@@ -158,6 +158,14 @@ impl Terms {
 }
 
 impl Ledger {
+    /// It leaves out those that a source still has as its setting.
+    pub fn longest_own_lifetime_s(&self, env: &Env) -> u64 {
+        let of_stocks = self.accounts.values().map(|it| (it.terms.longest_since(0), it.terms.sources_s));
+        let own =
+            of_stocks.filter(|(longest_s, sources_s)| longest_s > sources_s).map(|(longest_s, _)| longest_s);
+        own.fold(env.config.limits.key_lifetime_s, u64::max)
+    }
+
     /// Returns `None` if the record is damaged.
     pub fn load_terms(&mut self, stock: StockId, value: &[u8]) -> Option<()> {
         let stored: Stored = journal::decode(value)?;

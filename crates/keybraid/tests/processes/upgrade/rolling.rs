@@ -1,0 +1,51 @@
+//! What release 0.4.0 left, whose network is upgraded while it runs, and can go back.
+
+use super::tokens::assert_is_retried;
+use super::*;
+
+#[tokio::test]
+async fn a_folder_keeps_its_format_until_its_first_start_after_finalise() {
+    let released = Released::of_0_4_0().await;
+    let start = || Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    let formats = || {
+        let folders = released.machines.iter().map(|it| released.path(&format!("machines/{it}/data")));
+        BTreeSet::from_iter(folders.map(|folder| Store::format_of(&folder).unwrap()))
+    };
+    let (_links, first) = (released.start("links", "links"), start());
+    until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
+    until("it is in force", async || released.run("admin finalise").code == Some(0)).await;
+    assert_eq!(formats(), [6].into());
+
+    drop(first);
+    let _nodes = start();
+    until("each is migrated", async || formats() == [keybraid_store::FORMAT].into()).await;
+    let waiting = released.json("waiting.jsonl");
+    let moved = Vec::from_iter(waiting.iter().filter(|key| key["master"] == "mia").cloned());
+    assert_is_retried(&released.app(&"mia".into()), "moved", 256, &moved).await;
+    for key in &waiting {
+        released.assert_is_collected(key).await;
+    }
+}
+
+#[tokio::test]
+async fn the_history_has_the_counts_and_events_that_the_release_found() {
+    let released = Released::of_0_4_0().await;
+    let dir = released.path("operator");
+    for &machine in &released.machines {
+        let _alone = released.start_alone(machine).await;
+        let query = ["report", "--since", "2020-01-01T00:00:00Z", "--json", "--dir", dir.to_str().unwrap()];
+        let (then, now) = (released.json(&format!("found/{machine}-report.json")), keybraid(&query));
+        let (then, now) = (&then[0], &values(&now.stdout)[0]);
+        let fields = |report: &Value, table: &str, names: &[&str]| {
+            let rows = report[table].as_array().unwrap().iter();
+            BTreeSet::from_iter(rows.map(|row| Vec::from_iter(names.iter().map(|it| row[it].to_string()))))
+        };
+        let counts = ["master", "slave", "keys", "bits", "collected", "refused"];
+        assert_eq!(fields(now, "pairs", &counts), fields(then, "pairs", &counts), "{machine}");
+        assert!(machine != "west" || !fields(then, "pairs", &counts).is_empty());
+        // The release's last start was on a copy of the folder.
+        let [then, now] =
+            [then, now].map(|report| fields(report, "events", &["from", "node", "kind", "detail"]));
+        assert_eq!(then.first(), now.first(), "{machine}");
+    }
+}
