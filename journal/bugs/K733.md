@@ -1,7 +1,5 @@
 # K733: two nodes get the same `mask.key`
 
-**Known issue.** Nodes that release 0.3.0 added keep their masks. So two can still share a `mask.key`, after a race or in two networks under one CA. Compare the files in their bundles, and put a new node in the place of one.
-
 **Found by** a model testing storage.
 
 **What happens.** Two operators each add a node, and one loses the race. `pull` tells her to make the change again, and she does. Her node now has the next number, but its bundle keeps the `mask.key` of the old number, which is the winner's node's.
@@ -25,6 +23,13 @@ so a replacement or standby from there cannot open its wraps. A proposal under a
 
 **Not chosen.** With a salt drawn at random, two operators who race to add the same node would derive different masks, and either's bundle may be the one installed.
 
-**Cost.** Existing nodes keep their masks, since wraps need them. Release 0.3.0's commands drop the salt, so after one of those a copy of the directory needs the new node's `mask.key` copied to it, as the manual says.
+**Nodes with no salt.** `finalise` gives each a `second-mask.key`, derived with a salt in the map, and exits with 0 only once every machine has it. One that lacks it raises `no-mask`, and `sync` sends it.
+The machine mixes it into each epoch's mask (`core/src/masks.rs`). The unmixed masks still open earlier wraps, and are erased as before.
 
-**Tests.** `bugs/cases/k733_two_nodes_with_one_mask.py`. Its `for_nodes_with_no_salt` shows what remains.
+**Not chosen for those.** Replacing `mask.key` would swap a mask that an operator wrote by hand for one that the CA's key gives. It also needs a second chain, and a rule for when that ends. Switching at an epoch would make `finalise` wait hours for a renewal.
+
+**What failed.** A wrap under an unmixed mask no longer vouches for its token, since its keeper may have that mask. At first that dropped the token, so a retry after a lost disk was served as a new call. Now the token stays, and its retry is refused.
+
+**Cost.** One more hash for each wrap at those nodes, which was not timed. If such a node loses its disk within a key's lifetime of `finalise`, a retry for an earlier key with one keeper gets `catching_up`. Its slave can still collect it. Keys from before `finalise` stay as exposed as they were.
+
+**Tests.** `a_second_mask_hides_later_keys_from_a_node_with_the_same_first_and_loses_no_earlier_one` in the simulator, `finalise_gives_its_nodes_second_masks_which_a_lost_disk_and_a_backup_keep` on release 0.3.0's folders, and `bugs/cases/k733_two_nodes_with_one_mask.py`.

@@ -1,7 +1,5 @@
 # L936: a stopped node is retired with the only copy of a key for another node
 
-**Known issue.** `retire-node` of a stopped node looks back only over the present `key_lifetime_s`, at least an hour, for a peer's lost disk. So it can take the last copy of a key from before that setting fell, or if the peer's trail is shorter than that.
-
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** `retire-node` of a node that does not answer is refused if keys need its disk (`docs/operations.md#how-a-machine-leaves`). Only `--force` goes ahead whatever is lost.
@@ -14,6 +12,9 @@
 
 **Not chosen.** A stored mark for each peer, cleared once the two have compared, would refuse less. It needs a new record, and an empty disk cannot tell how many stocks there were to compare.
 
-**Cost.** After any home loses a disk or is replaced, a dead node that had applications cannot be retired for `key_lifetime_s`, and at least an hour, even if the two had compared since. It can be evacuated and replaced meanwhile. The check trusts the trail's retention to cover that time, and the lifetime not to have just fallen from over an hour.
+**Cost.** After any home loses a disk or is replaced, a dead node that had applications cannot be retired for `key_lifetime_s`, and at least an hour, even if the two had compared since. It can be evacuated and replaced meanwhile.
 
-**Test.** `bugs/cases/l936_retiring_the_last_holder_of_a_key.py`.
+**A lifetime that has fallen.** The check first looked back only over today's `key_lifetime_s`, and trusted the trail to cover that. Now the directory keeps each node's longest (`deployment/history/lifetimes.rs`), from the settings that it has signed and from what machines say their keys still have. The second covers a fall that 0.4.0 signed. A trail that retention has cut shorter refuses the retirement.
+Dating each fall would shorten the wait, but a node that is cut off goes on under the old setting, so no date is safe. So the longest ever holds, and one that is longer than the trail leaves only `--force`. A lifetime that was raised by hand on a machine is unknown until a command has heard of it.
+
+**Tests.** `bugs/cases/l936_retiring_the_last_holder_of_a_key.py`, and `a_silent_node_is_not_retired_on_the_word_of_a_trail_that_is_shorter_than_a_keys_life`.

@@ -15,6 +15,6 @@
 
 **Cause.** In release 0.3.0, the machine that runs the node counts these keys. Since the fix of [W1210](W1210.md), the machine that answers the call does (`note_exported`, in `crates/site/node/src/history/notes.rs`). So in a mixed site both count, or neither.
 
-**Fix to try.** Keep the old rule while the partner runs 0.3.0, or until `finalise`.
+**Fix.** No later release [runs beside 0.3.0](../decisions/upgrades.md#after-040). That also ends what [W1083](W1083.md), [W1111](W1111.md) and [W1210](W1210.md) left beside it.
 
-**Test.** None in CI, which has no release 0.3.0. The bug is open.
+**Test.** `machines_that_start_among_an_older_releases_write_nothing_until_it_is_finalised`, on that release's folders.

@@ -85,10 +85,7 @@ impl KeyService {
     /// What a master's node tells its core once the peer has these keys: how the gateway has read them.
     pub(super) fn reading_abroad(config: &Loaded, pair: &Pair, ids: Vec<KeyId>, may_repeat: bool) -> Input {
         let call = call_of([pair.slave.clone(), pair.master.clone()], Ask::Collect(ids.clone()), may_repeat);
-        Input::Replied {
-            ids,
-            progress: call.retry_token().map_or(Progress::Read, Progress::ReadUnder),
-        }
+        Input::Replied { ids, progress: call.retry_token().map_or(Progress::Read, Progress::ReadUnder) }
     }
 
     async fn stand_in(self: Arc<Self>, names: [String; 2], ask: Ask, may_repeat: bool) -> Keys {
