@@ -95,8 +95,7 @@ impl KeyService {
             }
             let keep_s = route.key_lifetime_s.try_into().unwrap_or(u32::MAX);
             let ids = served.keys.iter().map(|(id, _)| *id).collect();
-            let (service, reading) =
-                (self.clone(), Self::reading_abroad(config, &route.pair, ids, retry.is_some()));
+            let (service, reading) = (self.clone(), Self::reading_abroad(&route.pair, ids, retry.is_some()));
             let order = Order {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
                 token: retry.map(|digest| Token { digest, keep_s }),

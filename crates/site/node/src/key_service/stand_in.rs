@@ -83,7 +83,7 @@ impl KeyService {
     }
 
     /// What a master's node tells its core once the peer has these keys: how the gateway has read them.
-    pub(super) fn reading_abroad(config: &Loaded, pair: &Pair, ids: Vec<KeyId>, may_repeat: bool) -> Input {
+    pub(super) fn reading_abroad(pair: &Pair, ids: Vec<KeyId>, may_repeat: bool) -> Input {
         let call = call_of([pair.slave.clone(), pair.master.clone()], Ask::Collect(ids.clone()), may_repeat);
         Input::Replied { ids, progress: call.retry_token().map_or(Progress::Read, Progress::ReadUnder) }
     }
