@@ -1,6 +1,7 @@
 //! Two processes run as one node.
 
-use keybraid_bugs::open_bug;
+mod leftovers;
+
 use keybraid_core::view::register::Verb;
 use keybraid_core::wire::{MachineMessage, Message, Packet, PoolMessage, Seat};
 use keybraid_core::{
@@ -580,23 +581,26 @@ fn final_reply(net: &mut Net, pair: &Pair, keys: &Served) -> Reply {
     reply
 }
 
+/// Or any other time. With new keys flowing meanwhile, both ends have bound higher IDs by then.
 #[test]
 fn the_key_outlasts_a_second_in_which_that_copy_is_cut_off() {
-    let reply = |is_cut_off: bool| {
+    for (cut_s, is_busy) in [(0, false), (1, false), (1, true), (10, true), (600, false), (600, true)] {
+        println!("cut off for {cut_s} s, busy: {is_busy}");
         let (mut net, _) = covered_and_active_on(Side::First);
         net.rekey_for(SECOND, &Pair::a_to_b());
         let (keys, standby, rest) = restore_all_but_a_copy(&mut net, Side::First, false);
-        let cut = is_cut_off.then(|| net.begin(Fault::Cut(A, Cut::CopyFromEveryone)));
+        let cut = (cut_s > 0).then(|| net.begin(Fault::Cut(A, Cut::CopyFromEveryone)));
         net.wait(100 * MILLISECOND);
         rest.into_iter().chain([standby]).for_each(|restore| net.end(restore));
-        net.wait(SECOND);
+        if is_busy {
+            net.within(10 * SECOND, |net| net.try_rekey(&Pair::a_to_b()).is_ok());
+        }
+        net.wait(cut_s * SECOND);
         cut.into_iter().for_each(|cut| net.end(cut));
         net.wait(2 * SECOND);
-        final_reply(&mut net, &Pair::a_to_b(), &keys).err()
-    };
-    assert_eq!(reply(false), None);
-    let denial = reply(true);
-    open_bug("L78", "Some(NotFound)", || assert_eq!(denial, None, "the copy's disk has the key"));
+        let served = final_reply(&mut net, &Pair::a_to_b(), &keys).expect("the copy's disk has the key");
+        assert!(served.possible_repeat);
+    }
 }
 
 /// Its answer is that of a network which has only lost power, to an ID that nobody issued.

@@ -82,6 +82,12 @@ impl Disk {
         Ok(self.outside_ledger())
     }
 
+    /// For a process that runs no node. `None` until its records have been read, or if one is damaged.
+    pub fn ledger(&mut self, me: NodeId) -> Option<&Ledger> {
+        self.preload.finish(me, self.records.as_ref()?).ok()?;
+        self.preload.ledger()
+    }
+
     fn outside_ledger(&self) -> Records {
         let ([keys, pages], position) = (Preload::names(), Record::Position.key());
         let Some(all) = &self.records else { return Records::new() };

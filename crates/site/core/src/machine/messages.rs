@@ -1,6 +1,7 @@
 //! The messages between a node's two machines. They hold key, which never leaves the site.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +10,7 @@ use crate::journal::decode;
 use crate::quorum::list_hash;
 use crate::succession::Place;
 use crate::view::register::View;
-use crate::wire::{Busy, Incarnation, Position, RecoveryMessage, RunId, Seat, ViewMessage};
+use crate::wire::{Busy, Incarnation, Position, RecoveryMessage, RunId, Seat, StockId, ViewMessage};
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
 use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
 
@@ -41,6 +42,19 @@ pub(crate) enum ToPartner {
     View(Box<ViewMessage>),
     /// The receiver, or the sender, is another node's recorder.
     Recovery(Box<RecoveryMessage>),
+    /// To or from a stopped copy. Between the active machine and a standby, it names the standby's connection to that.
+    Leftovers(Option<u64>, Leftovers),
+}
+
+/// Each answers the one before.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Leftovers {
+    /// The copy's keys lie within these serials.
+    Extents(Vec<(StockId, Range<u64>)>),
+    /// The node has never had keys for these.
+    Skipped(StockId, Vec<Range<u64>>),
+    /// The lowest of the copy's keys among those, each as its record.
+    Keys(StockId, Vec<(KeyId, Secret)>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

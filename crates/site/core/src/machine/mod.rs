@@ -21,6 +21,7 @@ mod inputs;
 mod lag;
 mod lateness;
 mod latest;
+mod leftovers;
 pub(crate) mod messages;
 mod notes;
 mod parts;
@@ -75,6 +76,8 @@ pub struct Machine {
     /// Until then, its queue may hold calls that its partner has served meanwhile.
     has_stale_calls_until: Micros,
     takeovers: u64,
+    /// When it next offers its [`leftovers`], if it has been stopped.
+    next_offer: Micros,
 }
 
 impl Machine {
@@ -129,6 +132,7 @@ impl Machine {
             has_stale_calls_until: 0,
             covered_at: now.micros,
             takeovers: 0,
+            next_offer: 0,
         })
     }
 
@@ -228,6 +232,7 @@ impl Machine {
         self.poll_recoveries();
         self.review_service();
         self.tell_of_disk();
+        self.offer_leftovers();
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
         let Parts { port, disk, peer_table, reach, replaced, recordings, .. } = &mut self.parts;

@@ -191,6 +191,7 @@ impl Machine {
             (ToPartner::Recovery(message), _) => return self.on_recovery_message(from, *message),
             (ToPartner::View(message), _) => return self.on_view_message(from, *message),
             (ToPartner::Disk(position), _) => return self.on_partners_disk(line, position),
+            (ToPartner::Leftovers(via, message), _) => return self.on_leftovers(line, via, message),
             (ToPartner::Outdone, State::Waiting(waiting)) => return waiting.on_outdone(&parts.port),
             (message, _) => message,
         };

@@ -1,6 +1,7 @@
 //! What a node and its machine tell each other of the view's second member.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde_bytes::ByteBuf;
 
@@ -11,8 +12,8 @@ use crate::facts::{Facts, Ticket};
 use crate::journal::{self, Record};
 use crate::tenure::Second;
 use crate::view::register::Memos;
-use crate::wire::{Deed, Place};
-use crate::{Micros, NodeId, Now, encoding};
+use crate::wire::{Deed, Place, StockId};
+use crate::{KeyId, Micros, NodeId, Now, Secret, encoding};
 
 /// A page of facts looks at no more keys than the first, and ends once it has as many bytes as the second.
 const PAGE: (usize, usize) = (256, 8 << 10);
@@ -88,6 +89,17 @@ impl Node {
 
     pub(crate) fn trail_copies(&mut self) -> &mut crate::trail_copies::TrailCopies {
         &mut self.env.journal.copies
+    }
+
+    /// The parts of a stopped copy's serials that this node has never had keys for.
+    pub(crate) fn skipped_within(&self, stock: StockId, serials: &Range<u64>) -> Vec<Range<u64>> {
+        self.stocks.skipped_within(stock, serials)
+    }
+
+    /// That copy has these keys among them.
+    pub(crate) fn on_leftovers(&mut self, now: Now, stock: StockId, records: Vec<(KeyId, Secret)>) {
+        self.set_time(now);
+        self.stocks.on_leftovers(&mut self.env, stock, records);
     }
 
     pub(crate) fn facts(&mut self) -> &mut Facts {

@@ -13,6 +13,7 @@ use std::iter::from_fn;
 
 use super::context::{Common, Context};
 use super::ledger::{Ledger, Stage, StoredKey, TagKey};
+use super::leftovers::Offered;
 use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
@@ -72,6 +73,7 @@ pub(super) struct Restoring {
     asked: BTreeMap<KeyId, bool>,
     /// Where the other node has the first parts of keys.
     parts: BTreeMap<KeyId, Vec<Span>>,
+    pub offered: Offered,
     next_try: Micros,
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
     next_turn: Micros,

@@ -2,6 +2,7 @@
 
 use super::End;
 use crate::stock::context::Context;
+use crate::stock::leftovers;
 use crate::wire::RestoringMessage;
 
 impl End {
@@ -16,6 +17,10 @@ impl End {
                 if common.ledger.get(shared.id, id).is_some() {
                     self.ledger_sync.restoring.forward(id, takes_one_path)
                 }
+            }
+            Found(ids) => leftovers::on_found(env, common, shared, ids),
+            Awaited(ids) => {
+                leftovers::on_awaited(env, common, &mut self.ledger_sync.restoring, shared.id, &ids)
             }
         }
     }

@@ -84,6 +84,11 @@ impl Preload {
         building.damaged.clone().map_or(Ok(()), |name| Err(DamagedRecord(name)))
     }
 
+    /// As far as it has been loaded.
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.building.as_ref().map(|building| &building.ledger)
+    }
+
     pub fn take(&mut self, me: NodeId, records: &Records) -> Result<Ledger, DamagedRecord> {
         self.finish(me, records)?;
         Ok(self.building.take().expect("it has just been finished").ledger)

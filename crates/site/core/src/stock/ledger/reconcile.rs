@@ -99,10 +99,13 @@ impl Ledger {
     /// Enters the ID of a key that this node has lost, or never had. Call it in their order, since the highest ID that
     /// has been entered says that any lower one which is not here is finished.
     pub fn await_key(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        let account = self.account(stock);
-        if untagged > account.complete_to && account.missing < MAX_AWAITED {
+        if untagged > self.account(stock).complete_to && self.has_room_to_await(stock) {
             self.restore(env, stock, untagged, StoredKey::default());
         }
+    }
+
+    pub fn has_room_to_await(&self, stock: StockId) -> bool {
+        self.find_account(stock).is_none_or(|account| account.missing < MAX_AWAITED)
     }
 
     /// Every key below this serial that the other node holds has been entered.

@@ -1,0 +1,99 @@
+//! Takes in the keys that only a [stopped copy](crate::machine) of one of this node's machines has.
+//!
+//! A key is taken only if both of its ends have [skipped](super::ledger) its serial, so neither has finished it.
+//! The other end stores its ID first, or the next comparison would take it for finished. This end then enters the
+//! key, and [ships](super::restoring) it as any that the other has lost. The copy keeps it meanwhile, and offers it again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::Stocks;
+use super::context::Common;
+use super::ledger::{LEFTOVERS_AT_ONCE, StoredKey};
+use super::restoring::Restoring;
+use super::shared::Shared;
+use crate::env::Env;
+use crate::journal;
+use crate::wire::{RestoringMessage, StockId};
+use crate::{KeyId, Secret};
+
+/// The keys that the other end has been asked to await.
+pub(super) type Offered = BTreeMap<KeyId, StoredKey>;
+
+impl Stocks {
+    /// The parts of a copy's serials that this node has never had keys for.
+    pub fn skipped_within(&self, stock: StockId, serials: &Range<u64>) -> Vec<Range<u64>> {
+        let Some(account) = self.common.ledger.find_account(stock) else { return vec![serials.clone()] };
+        let parts = account.skipped().map(|it| it.start.max(serials.start)..it.end.min(serials.end));
+        parts.filter(|part| !part.is_empty()).collect()
+    }
+
+    pub fn on_leftovers(&mut self, env: &mut Env, stock: StockId, records: Vec<(KeyId, Secret)>) {
+        let Common { ledger, serials, .. } = &mut self.common;
+        let is_within = (stock.source, stock.destination) == (env.me(), env.me());
+        let peer = stock.peer_of(env.me()).filter(|peer| !env.is_retired(*peer));
+        if !serials.is_leased() || stock.is_for_guests() || !is_within && peer.is_none() {
+            return;
+        }
+        let mut end = peer.map(|_| self.table.activate(env, stock));
+        if let Some(end) = &mut end {
+            end.connect(env);
+            let sync = &end.ledger_sync;
+            if !sync.is_in_step() || !sync.is_peer_in_step || !sync.restoring.offered.is_empty() {
+                return;
+            }
+        }
+        let mut offered = Offered::new();
+        for (untagged, record) in records.into_iter().take(LEFTOVERS_AT_ONCE) {
+            let stored = journal::decode::<StoredKey>(record.expose()).filter(|it| it.key.is_some());
+            let Some(stored) = stored else { break };
+            let Some(has_ended) = ledger.has_leftover_ended(env, (stock, untagged), &stored) else { break };
+            if has_ended || !ledger.make_room(env, serials, (stock, untagged)) {
+                // Lower keys that are yet to be entered need their range.
+                if offered.is_empty() {
+                    ledger.account(stock).unskip(env, stock, untagged);
+                }
+            } else if is_within {
+                ledger.enter_leftover(env, stock, untagged, stored);
+            } else {
+                offered.insert(untagged, stored);
+            }
+        }
+        if let Some(end) = end.filter(|_| !offered.is_empty()) {
+            end.shared.deny(env, RestoringMessage::Found(offered.keys().copied().collect()));
+            end.ledger_sync.restoring.offered = offered;
+        }
+    }
+}
+
+/// At the end that has no such copy.
+pub(super) fn on_found(env: &mut Env, common: &mut Common, shared: &mut Shared, mut ids: Vec<KeyId>) {
+    let Common { ledger, serials, .. } = common;
+    ids.truncate(LEFTOVERS_AT_ONCE);
+    ids.retain(|&untagged| {
+        let has_room =
+            ledger.has_room_to_await(shared.id) && ledger.make_room(env, serials, (shared.id, untagged));
+        if has_room {
+            ledger.restore(env, shared.id, untagged, StoredKey::default());
+        }
+        has_room
+    });
+    shared.deny(env, RestoringMessage::Awaited(ids));
+}
+
+pub(super) fn on_awaited(
+    env: &mut Env,
+    Common { ledger, serials, .. }: &mut Common,
+    restoring: &mut Restoring,
+    stock: StockId,
+    ids: &[KeyId],
+) {
+    for (untagged, stored) in std::mem::take(&mut restoring.offered) {
+        if ids.contains(&untagged) && ledger.make_room(env, serials, (stock, untagged)) {
+            restoring.owe(untagged, stored.stage.is_handed_over());
+            ledger.enter_leftover(env, stock, untagged, stored);
+        } else {
+            ledger.account(stock).unskip(env, stock, untagged);
+        }
+    }
+}
