@@ -96,4 +96,5 @@ pub(super) fn on_awaited(
             ledger.account(stock).unskip(env, stock, untagged);
         }
     }
+    restoring.entering = Some(env.journal.once_durable(()));
 }

@@ -20,6 +20,7 @@ use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
 use crate::carrier::Carrier;
 use crate::decay::Fading;
 use crate::env::Env;
+use crate::journal::Pending;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
 use crate::wire::{Binding, Claim, KeySpans, Message, Mixing, PoolMessage, RestoringMessage, Span, StockId};
 use crate::{
@@ -74,6 +75,8 @@ pub(super) struct Restoring {
     /// Where the other node has the first parts of keys.
     parts: BTreeMap<KeyId, Vec<Span>>,
     pub offered: Offered,
+    /// The commit that has a stopped copy's keys. The other end takes each only once, so none goes before that.
+    pub entering: Option<Pending>,
     next_try: Micros,
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
     next_turn: Micros,
@@ -136,8 +139,10 @@ impl Restoring {
         let has_room = |Shared { shipping, .. }: &Shared| {
             shipping.recently_stalled(now).count().max(shipping.live().count()) < SHIPMENTS_AT_ONCE
         };
+        self.entering.take_if(|commit| cx.env.journal.is_done(commit));
         // Keys sent to a node that has lost its disk again would burn the pad that its secret needs.
         if !self.owes_any()
+            || self.entering.is_some()
             || shared.channel.may_be_forgotten()
             || !has_room(shared)
             || !cx.env.reached(self.next_try)

@@ -80,9 +80,9 @@ fn it_comes_back_after_both_ends_have_restarted_and_only_to_its_own_pair() {
 }
 
 #[test]
-fn it_comes_back_although_the_other_end_crashes_at_any_step() {
-    for delay_ms in 0..20 {
-        println!("after {delay_ms} ms");
+fn it_comes_back_although_either_end_crashes_at_any_step() {
+    for (node, delay_ms) in [A, B].into_iter().flat_map(|it| (0..100).step_by(8).map(move |ms| (it, ms))) {
+        println!("{node:?}, after {delay_ms} ms");
         let ((mut net, _), pair) = (covered_and_active_on(Side::First), Pair::a_to_b());
         let (keys, cut) = leave_a_key_with_a_copy(&mut net, &pair, Side::First, false);
         let is_found = |sent: &Sent| {
@@ -91,13 +91,14 @@ fn it_comes_back_although_the_other_end_crashes_at_any_step() {
                 .iter()
                 .any(|it| matches!(it, Message::Restoring(RestoringMessage::Found(_))))
         };
+        net.begin(Fault::SlowDisk { node, sync_time: 30 * MILLISECOND });
         let (first, deadline) = (net.sent.len(), net.now() + 5 * SECOND);
         net.end(cut);
         while !net.sent[first..].iter().any(is_found) {
             assert!(net.step(deadline), "no key was found");
         }
         net.wait(delay_ms * MILLISECOND);
-        net.restart(&[B], DiskFate::Kept);
+        net.restart(&[node], DiskFate::Kept);
         net.wait(5 * SECOND);
         final_reply(&mut net, &pair, &keys).unwrap();
     }
@@ -127,4 +128,17 @@ fn a_key_that_was_finished_after_the_copy_was_made_stays_finished() {
         net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
         assert_stays_away(&mut net, &pair, &keys);
     }
+}
+
+/// So the copy is not stopped. It takes that machine's place, and its disk is overwritten.
+#[test]
+fn it_would_come_back_although_the_copys_original_has_died_meanwhile() {
+    let ((mut net, _), pair) = (covered_and_active_on(Side::First), Pair::a_to_b());
+    let (keys, cut) = leave_a_key_with_a_copy(&mut net, &pair, Side::First, false);
+    net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::Second)));
+    net.wait(SECOND);
+    net.end(cut);
+    net.wait(5 * SECOND);
+    let denial = final_reply(&mut net, &pair, &keys).err();
+    assert_eq!(denial, None, "the copy's disk had the key");
 }
