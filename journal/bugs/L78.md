@@ -1,7 +1,5 @@
 # L78: after a restore of every node, a key that only a stray copy of a standby had was not found
 
-**Known issue.** If every machine is restored but a stray copy of a standby, which is cut off meanwhile, a key that only it has stays lost after it is heard again. That is past the fault budget.
-
 **Found by** the fault search, in seed 3299424886232. It has been shown only in virtual time.
 
 **How it showed.** A standby's disk was full, so a second copy of it followed the active machine instead. A key was acknowledged. Then every machine but that copy, voters too, went back to a disk from before the key.
@@ -34,24 +32,49 @@ Take two histories. In the first, every machine loses power on Monday. In the se
 
 So no protocol keeps such a key for a slave that asks during the cut, and the cut can last as long as any wait.
 
-## What is open
+## Once the copy is heard again
 
-The histories part once the copy is heard again, and `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, which is expected to fail, asks only then. **No proof covers that,** since the key could be taken from the copy and marked as a possible repeat.
-It would help only a slave that has not asked yet, after every other machine was restored. It would take:
+The histories part then, so the proof does not cover a slave that asks later. It got 400 too: the restored machines stopped the copy, and any absent ID below a ledger's highest counts as finished.
 
-1. A stored range, for each stock at both ends, of the serials that a restored history skipped. Today any absent ID below a ledger's highest is finished, which is what keeps a read key from coming back.
-2. A comparison that takes those for lacking, and closes the range as keys are entered.
-3. A stopped copy that sends its ledger to its partner, which merges two lineages' owners, tokens, terms and wraps.
+**Fix.** A key is taken from a stopped copy if neither of its ends has ever had it.
 
-Letting the copy lead instead fails for the first reason: its peers have bound higher IDs by then.
+1. A run's first bind in a stock jumps over some serials. Each end stores that range beside its watermark ([`skipped.rs`](../../crates/site/core/src/stock/ledger/skipped.rs)). Everything above the highest ID counts too.
+2. A stopped copy tells its partner four times a second between which serials its keys lie. The active machine names the skipped ones, and the copy sends up to 512 such keys of each stock ([`leftovers.rs`](../../crates/site/core/src/machine/leftovers.rs)).
+3. The node names them to the other end, which stores the IDs that it has skipped too. The node then stores those keys, and ships them as any that a peer has lost ([`leftovers.rs`](../../crates/site/core/src/stock/leftovers.rs)).
 
-## An attempt
+A key within one node has no other end. It is taken unless a keeper has finished one of its pads.
 
-[A patch](../unfinished/L78-listen-for-longer.patch) has two machines that restart together listen for 2 s before either leads. The test above then passes, but only because its cut lasts one second.
-Every blackout of a site takes that much longer, and 1 of the 17 other scripted tests that were run failed for it. A wait with no limit would leave each blackout to an operator. So it was not kept. The merge of three steps above has not been built.
+**Why it is safe.** The copy ends no key, and still takes no role. A key's bytes leave its range in the commit that enters them, so it comes once, and a key that either end has had never does.
+It may have been read in the lost history, so it is marked as a possible repeat. Its tag still names its pair and their revocation counts. It leaves the site only under pad. The one timer only repeats the offer.
+Its master's token stays behind, since a retry may have had other keys by then.
+
+**What lost.**
+
+- Two machines that restart together could listen for 2 s before either leads. That passed the test only because its cut lasted one second, slowed every blackout, and broke 1 of 17 other tests.
+- Asking the copy for the one ID that a slave names. The slave's node may be the other end, which knows of no copy. Without the ranges, any stale copy would also bring back finished keys.
+- Merging the copy's whole ledger. Owners, tokens and wraps are not needed: a key that a peer sends again has none either.
+- Ranges at the copy's end alone. A run that binds in a session which is already dead could record serials that its peer has finished.
+
+**Cost.** One more write of the watermark for each run and stock, and up to 16 ranges in it. Nothing is offered before `finalise`.
+A destination's copy cannot tell which keys were issued, so all that it had in the range are shipped, and stay until they expire.
+
+**What still gets 400.** All of these come after a restore of both ends. The first is [L1700](L1700.md). The others follow from the code, and have no test.
+
+- The copy takes its original's place before it is stopped.
+- The slave asks before its key's batch has been named to its node. That is a quarter of a second for each 512 keys.
+- Either end has had more than 16 runs that bound keys in that stock since, or has missed the first bind after the restore, or is retired.
+
+**Tests.** `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, for cuts of up to 10 minutes, and `crates/lab/sim/tests/scripted/copies/leftovers.rs`. None runs on real processes.
+
+| 300 seeds from | Failed before | Failed after | Keys before | Keys after |
+|---|---|---|---|---|
+| 2199023255552 | 0 | 0 | 438,902 | 438,902 |
+| 3298534883328 | 0 | 0 | 537,675 | 537,821 |
+
+Those seeds hardly ever leave a stopped copy with such a key, so they show only that nothing else has changed.
 
 ## Independent check
 
-A model that did not write the proof found it sound **for today's IDs**, and agrees that it does not cover the remainder.
+A model that did not write the proof found it sound **for today's IDs**, and agrees that it does not cover a slave that asks later.
 Step 3 assumes that an ID shows nothing of its issue, which holds since its tag key went with the restore. An ID with a tag under a lasting secret would reveal the second history, and could get `catching_up`.
 No design can deliver the key during the cut.

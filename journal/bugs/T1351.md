@@ -14,7 +14,7 @@
 
 **Cause.** `Sighting::look`, in [`disks.rs`](../../crates/lab/sim/src/search/disks.rs), counts a copy's disk until that copy has stopped. But when the slave asks, every node that can be reached has the same disk and messages as if there were no copy. The search excuses that history, as `LostWithBothDisks`.
 
-It is like [L78](L78.md), whose proof covers a slave that asks during the cut. L78's open part is a slave that asks after the copy is heard again. This site also has no standby.
+It is like [L78](L78.md), whose proof covers a slave that asks during the cut. L78's fix helps a slave that asks after a copy of a standby is heard again. This site has no standby.
 
 **Fix.** When a slave is turned away, a copy's disk does not count if nothing that it sent has been let through since it was made. That is judged at that moment and not remembered, so a slave that asks once the copy has been heard is still owed the key.
 

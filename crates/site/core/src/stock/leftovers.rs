@@ -60,7 +60,7 @@ impl Stocks {
             }
         }
         if let Some(end) = end.filter(|_| !offered.is_empty()) {
-            end.shared.deny(env, RestoringMessage::Found(offered.keys().copied().collect()));
+            end.shared.send(RestoringMessage::Found(offered.keys().copied().collect()));
             end.ledger_sync.restoring.offered = offered;
         }
     }
@@ -78,7 +78,7 @@ pub(super) fn on_found(env: &mut Env, common: &mut Common, shared: &mut Shared, 
         }
         has_room
     });
-    shared.deny(env, RestoringMessage::Awaited(ids));
+    shared.send(RestoringMessage::Awaited(ids));
 }
 
 pub(super) fn on_awaited(
