@@ -87,6 +87,7 @@ fn awaits(message: &Message) -> Awaits {
         },
         // The key's shipment has waited for its marks.
         Message::Restoring(RestoringMessage::Restore(..) | RestoringMessage::Wanted(..)) => Nothing,
+        Message::Restoring(RestoringMessage::Found(_) | RestoringMessage::Awaited(_)) => Commit,
         Message::Forwarding(message) => match message {
             ForwardingMessage::Sighted(_, sighting, _) if sighting.is_coming() => Nothing,
             ForwardingMessage::Fates(fates) if fates.gone.is_empty() => Nothing,
