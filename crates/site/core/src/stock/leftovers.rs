@@ -17,9 +17,6 @@ use crate::journal;
 use crate::wire::{RestoringMessage, StockId};
 use crate::{KeyId, Secret};
 
-/// The keys that the other end has been asked to await.
-pub(super) type Offered = BTreeMap<KeyId, StoredKey>;
-
 impl Stocks {
     /// The parts of a copy's serials that this node has never had keys for.
     pub fn skipped_within(&self, stock: StockId, serials: &Range<u64>) -> Vec<Range<u64>> {
@@ -43,7 +40,7 @@ impl Stocks {
                 return;
             }
         }
-        let mut offered = Offered::new();
+        let mut offered = BTreeMap::new();
         for (untagged, record) in records.into_iter().take(LEFTOVERS_AT_ONCE) {
             let stored = journal::decode::<StoredKey>(record.expose()).filter(|it| it.key.is_some());
             let Some(stored) = stored else { break };

@@ -13,7 +13,6 @@ use std::iter::from_fn;
 
 use super::context::{Common, Context};
 use super::ledger::{Ledger, Stage, StoredKey, TagKey};
-use super::leftovers::Offered;
 use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
@@ -74,8 +73,9 @@ pub(super) struct Restoring {
     asked: BTreeMap<KeyId, bool>,
     /// Where the other node has the first parts of keys.
     parts: BTreeMap<KeyId, Vec<Span>>,
-    pub offered: Offered,
-    /// The commit that has a stopped copy's keys. The other end takes each only once, so none goes before that.
+    /// A stopped copy's keys, which the other end has been asked to await.
+    pub offered: BTreeMap<KeyId, StoredKey>,
+    /// The commit that has entered those. The other end takes each only once, so none goes before that.
     pub entering: Option<Pending>,
     next_try: Micros,
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
