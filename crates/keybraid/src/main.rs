@@ -32,6 +32,9 @@ enum Command {
     Plan(commands::plan::Args),
     Demo(commands::demo::Args),
     Drill(commands::drill::Args),
+    /// The process that a drill puts between the nodes
+    #[command(name = keybraid_drill::PROXY_COMMAND, hide = true)]
+    DrillProxy,
     Up(commands::up::Args),
     Fault(commands::fault::Args),
     Bundle(commands::bundle::Args),
@@ -61,6 +64,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Plan(args) => commands::plan::run(args),
         Command::Demo(args) => commands::demo::run(args),
         Command::Drill(args) => commands::drill::run(args),
+        Command::DrillProxy => commands::drill_proxy::run(),
         Command::Load(args) => commands::load::run(args),
         Command::Check(args) => commands::check::run(args),
         Command::Bench(args) => commands::bench::run(args),

@@ -11,6 +11,7 @@ pub mod completions;
 pub mod dashboard;
 pub mod demo;
 pub mod drill;
+pub mod drill_proxy;
 pub mod fault;
 pub mod generate;
 mod generator;

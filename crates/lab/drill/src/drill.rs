@@ -13,15 +13,18 @@ use tokio::time::Instant;
 
 use crate::clock::Clock;
 use crate::faults::Injector;
-use crate::journal::Journal;
+use crate::journal::{Journal, Stamp};
 use crate::link_record::LinkRecord;
 use crate::load::{COLLECTION_PATIENCE_S, Generator};
+use crate::proxy::Order;
 use crate::recorder::{RECORD_PERIOD_S, Recorder};
 use crate::resources::Machine;
 use crate::rig::Rig;
 use crate::{Conduct, DrillReport, Rehearsal, Resources};
 
-const SAMPLE_PERIOD_S: f64 = 10.0;
+const SAMPLE_PERIOD_S: f64 = 1.0;
+/// Memory and disk are noted less often, since that lists every node's files.
+const SIZES_PERIOD_S: f64 = 10.0;
 /// Between the last connection and time 0, for the pairs' tasks to start.
 pub(crate) const SETTLE: Duration = Duration::from_millis(250);
 /// A fault that is later than this gets a note.
@@ -66,23 +69,15 @@ impl Drill {
         let options = Options { wire: settings.proxy, solve: true };
         let mut recorder = Recorder::new(&scenario, options, settings.history.as_deref())?;
         let (journal, began) = (Journal::default(), Instant::now());
-        let rig = Rig::start(&scenario, &settings, &journal).await?;
+        let mut rig = Rig::start(&scenario, &settings, &journal).await?;
         let ready_s = began.elapsed().as_secs_f64();
 
-        Injector::lay_standing_lines(&scenario, &rig).await?;
+        Injector::lay_standing_lines(&scenario, &mut rig).await?;
         rig.start_links().await?;
         let planned_zero = Instant::now() + Duration::from_secs_f64(scenario.head_start_s);
         let kit = LoadKit::read(&rig.cluster.layout().load_kit())?;
-        // The proxy holds both halves of a connection between every two machines.
-        let proxy_files = if settings.proxy { kit.map.machines().count().pow(2) as u64 } else { 0 };
-        let mut generator = Generator::new(
-            &scenario.network,
-            &scenario.pairs(),
-            &kit,
-            settings.conduct,
-            journal.clone(),
-            proxy_files,
-        )?;
+        let mut generator =
+            Generator::new(&scenario.network, &scenario.pairs(), &kit, settings.conduct, journal.clone())?;
         let troubles = generator.connect().await?;
         let mut rehearsal = None;
         if settings.rehearses {
@@ -168,7 +163,7 @@ impl Drill {
             self.clock.reach(next_s.min(until_s)).await;
             self.inject().await?;
             self.measure()?;
-            self.record()?;
+            self.record().await?;
             if self.now_s() >= until_s {
                 return Ok(());
             }
@@ -195,7 +190,10 @@ impl Drill {
     fn measure(&mut self) -> Result<()> {
         let (now_s, end_s) = (self.now_s(), self.scenario.duration_s);
         if now_s >= self.next_sample_s {
-            self.rig.sample(now_s);
+            self.rig.sample_cpu(now_s);
+            if self.next_sample_s % SIZES_PERIOD_S == 0.0 || now_s >= end_s {
+                self.rig.sample_sizes(now_s);
+            }
             self.next_sample_s = (self.next_sample_s + SAMPLE_PERIOD_S).min(end_s);
             let machine = self.machine.take().map_or_else(|| Machine::watch(self.rig.folder.path()), Ok)?;
             if now_s < end_s {
@@ -208,9 +206,13 @@ impl Drill {
         Ok(())
     }
 
-    fn record(&mut self) -> Result<()> {
-        // In this order, the checker has every device key that these packets name.
-        let events = self.journal.take();
+    async fn record(&mut self) -> Result<()> {
+        // In this order, the checker has every packet from before these events, and every device key that those name.
+        let until = Stamp::now();
+        if let Some(proxy) = &mut self.rig.proxy {
+            proxy.order(Order::Report).await?;
+        }
+        let events = self.journal.take_until(until);
         self.link_record.catch_up(self.clock, &mut self.recorder.checker)?;
         self.recorder.record(self.clock, events);
         for ended in self.rig.cluster.newly_ended() {
@@ -230,7 +232,7 @@ impl Drill {
             // This brings its record up to date.
             simulator.report().await?;
         }
-        self.record()?;
+        self.record().await?;
         let (now_s, threads, calls) = (self.now_s(), self.generator.threads(), self.generator.calls());
         drop(self.generator);
         self.rig.cluster.stop()?;

@@ -8,7 +8,7 @@ use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{Disk, FaultKind, Line, LinkFault, Scenario, Target};
 
 use crate::folder::DiskImage;
-use crate::proxy::{Interference, Proxy};
+use crate::proxy::{Interference, Order};
 use crate::resources::is_running;
 use crate::rig::Rig;
 
@@ -56,7 +56,7 @@ impl Injector {
         Self { steps: steps.into(), active: BTreeMap::new(), old_disks: HashMap::new() }
     }
 
-    pub async fn lay_standing_lines(scenario: &Scenario, rig: &Rig) -> Result<()> {
+    pub async fn lay_standing_lines(scenario: &Scenario, rig: &mut Rig) -> Result<()> {
         for (id, line) in (scenario.faults.len()..).zip(&scenario.lines) {
             lay(rig, id, line).await?;
         }
@@ -125,10 +125,10 @@ impl Injector {
                 | FaultKind::MachineIsolate { .. }
                 | FaultKind::Link { fault: LinkFault::Corrupt, .. },
             ) => {
-                proxy(rig)?.interfere(interference(scenario, active()));
+                order(rig, Order::Interfere(interference(scenario, active()))).await?;
             }
             (Stage::Begin, FaultKind::Line(line)) => lay(rig, index, line).await?,
-            (Stage::End, FaultKind::Line(_)) => proxy(rig)?.lines.lock().lift(index as u64),
+            (Stage::End, FaultKind::Line(_)) => order(rig, Order::Lift { id: index as u64 }).await?,
             (Stage::Begin, &FaultKind::Link { link, fault: kind }) => {
                 let ends = scenario.network.link_names(&scenario.network.links[link]);
                 rig.operator.start_fault(ends, kind, fault.for_s).await?;
@@ -140,17 +140,16 @@ impl Injector {
     }
 }
 
-fn proxy(rig: &Rig) -> Result<&Proxy> {
-    rig.proxy.as_ref().context("a line or this fault needs the proxy")
+async fn order(rig: &mut Rig, order: Order) -> Result<()> {
+    rig.proxy.as_mut().context("a line or this fault needs the proxy")?.order(order).await
 }
 
-async fn lay(rig: &Rig, id: usize, line: &Line) -> Result<()> {
+async fn lay(rig: &mut Rig, id: usize, line: &Line) -> Result<()> {
     let struck = match line.place.target() {
         Some((node, target)) => machines(rig, node, target).await,
         None => Vec::new(),
     };
-    proxy(rig)?.lines.lock().lay(id as u64, line.clone(), struck);
-    Ok(())
+    order(rig, Order::Lay { id: id as u64, line: line.clone(), struck }).await
 }
 
 async fn machines(rig: &Rig, node: NodeId, target: Target) -> Vec<MachineId> {

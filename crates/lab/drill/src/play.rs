@@ -55,7 +55,7 @@ pub async fn play(
     let mut recorder = Recorder::new(scenario, Options { wire: false, solve: false }, history)?;
     let journal = Journal::default();
     let mut generator =
-        Generator::new(&scenario.network, &shard.pairs(scenario)?, &kit, conduct, journal.clone(), 0)?;
+        Generator::new(&scenario.network, &shard.pairs(scenario)?, &kit, conduct, journal.clone())?;
     drop(kit);
     generator.connect().await?.into_iter().for_each(|trouble| recorder.checker.note(trouble));
 

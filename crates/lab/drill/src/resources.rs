@@ -27,12 +27,15 @@ pub struct Resources {
     pub sync_ms: Spread,
     pub nodes: Usage,
     pub link_simulator: Usage,
-    /// The drill's own process, which also holds the checker and any proxy.
+    pub proxy: Usage,
+    /// The drill's own process, which also holds the checker.
     pub generator: Usage,
     pub node_cores: Spread,
     /// Each machine's highest resident size.
     pub node_memory_mb: Spread,
     pub samples: Vec<Sample>,
+    /// One for each second.
+    pub cpu: Vec<CpuSample>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -55,10 +58,22 @@ pub struct Sample {
     pub disk_mb: f64,
 }
 
+/// The cores that each part kept busy, from the sample before until `at_s`.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CpuSample {
+    pub at_s: f64,
+    pub nodes: f64,
+    pub link_simulator: f64,
+    pub proxy: f64,
+    /// With the checker.
+    pub generator: f64,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Part {
     Machine(MachineId),
     LinkSimulator,
+    Proxy,
     Generator,
 }
 
@@ -69,6 +84,8 @@ struct Account {
     /// That process's own count at the last reading.
     pid_cpu_ms: u64,
     cpu_ms: u64,
+    /// As it was at the last sample.
+    sampled_cpu_ms: u64,
     memory_mb: f64,
     peak_memory_mb: f64,
 }
@@ -79,6 +96,7 @@ pub(crate) struct Meter {
     accounts: BTreeMap<Part, Account>,
     started_s: Option<f64>,
     samples: Vec<Sample>,
+    cpu: Vec<CpuSample>,
 }
 
 impl Meter {
@@ -100,12 +118,28 @@ impl Meter {
     }
 
     /// The first sample starts the count.
-    pub fn sample(&mut self, at_s: f64, processes: &[(Part, u32)], data_folders: &[PathBuf]) {
+    pub fn sample_cpu(&mut self, at_s: f64, processes: &[(Part, u32)]) {
         self.read(processes);
-        if self.started_s.is_none() {
+        let Some(since_s) = self.cpu.last().map(|last| last.at_s).or(self.started_s) else {
             self.started_s = Some(at_s);
-            self.accounts.values_mut().for_each(|account| account.cpu_ms = 0);
+            return self.accounts.values_mut().for_each(|account| account.cpu_ms = 0);
+        };
+        let mut sample = CpuSample { at_s, nodes: 0.0, link_simulator: 0.0, proxy: 0.0, generator: 0.0 };
+        for (part, account) in &mut self.accounts {
+            let cores = match part {
+                Part::Machine(_) => &mut sample.nodes,
+                Part::LinkSimulator => &mut sample.link_simulator,
+                Part::Proxy => &mut sample.proxy,
+                Part::Generator => &mut sample.generator,
+            };
+            *cores += (account.cpu_ms - account.sampled_cpu_ms) as f64 / (1e3 * (at_s - since_s)).max(1.0);
+            account.sampled_cpu_ms = account.cpu_ms;
         }
+        self.cpu.push(sample);
+    }
+
+    /// The memory is that of the last [`sample_cpu`](Self::sample_cpu).
+    pub fn sample_sizes(&mut self, at_s: f64, data_folders: &[PathBuf]) {
         let files = data_folders.iter().flat_map(|folder| files_under(folder));
         let disk_bytes: u64 = files.flat_map(|path| path.metadata()).map(|file| file.len()).sum();
         let memory_mb = self.nodes().map(|account| account.memory_mb).sum();
@@ -136,10 +170,12 @@ impl Meter {
             sync_ms: machine.syncs.finish()?,
             nodes: Usage { cores: node_cores.iter().sum(), memory_mb: node_memory_mb.iter().sum() },
             link_simulator: of(Part::LinkSimulator),
+            proxy: of(Part::Proxy),
             generator: of(Part::Generator),
             node_cores: Spread::of(node_cores),
             node_memory_mb: Spread::of(node_memory_mb),
             samples: self.samples.clone(),
+            cpu: self.cpu.clone(),
         })
     }
 }
@@ -183,7 +219,7 @@ impl Spread {
 impl fmt::Display for Resources {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { ready_s, cores_allowed, machine_cores, others_cores, nodes, .. } = self;
-        let Self { link_simulator: links, generator, node_cores, node_memory_mb, .. } = self;
+        let Self { link_simulator: links, proxy, generator, node_cores, node_memory_mb, .. } = self;
         writeln!(
             f,
             "Machine       {cores_allowed} of {machine_cores} cores allowed; other work kept {others_cores:.1} busy; \
@@ -196,13 +232,13 @@ impl fmt::Display for Resources {
         )?;
         writeln!(
             f,
-            "CPU (cores)   nodes {:.2} (busiest {:.2}), link simulator {:.2}, generator and checker {:.2}",
-            nodes.cores, node_cores.max, links.cores, generator.cores
+            "CPU (cores)   nodes {:.2} (busiest {:.2}), link simulator {:.2}, proxy {:.2}, generator and checker {:.2}",
+            nodes.cores, node_cores.max, links.cores, proxy.cores, generator.cores
         )?;
         writeln!(
             f,
-            "Memory (MB)   median node {:.0} (largest {:.0}), link simulator {:.0}, generator and checker {:.0}",
-            node_memory_mb.median, node_memory_mb.max, links.memory_mb, generator.memory_mb
+            "Memory (MB)   median node {:.0} (largest {:.0}), link simulator {:.0}, proxy {:.0}, generator and checker {:.0}",
+            node_memory_mb.median, node_memory_mb.max, links.memory_mb, proxy.memory_mb, generator.memory_mb
         )
     }
 }

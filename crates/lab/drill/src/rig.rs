@@ -8,14 +8,13 @@ use anyhow::{Context, Result, ensure};
 use keybraid_cluster::{Cluster, Operator, Options};
 use keybraid_core::{MachineId, NodeId, Role};
 use keybraid_model::{Network, Scenario};
-use keybraid_tls::Trust;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::Settings;
 use crate::folder::Folder;
 use crate::journal::{Event, Journal};
-use crate::proxy::{Peer, Ports, Proxy};
+use crate::proxy::{Order, Proxy};
 use crate::resources::{Meter, Part};
 
 const READY_PATIENCE: Duration = Duration::from_secs(60);
@@ -43,19 +42,25 @@ impl Rig {
             is_simulated,
             "a drill needs simulated links; use `keybraid load` on a network with real devices"
         );
-        let ports = settings.proxy.then(|| Ports::open(machines(network))).transpose()?;
         let mut options = Options::for_scenario(scenario);
         if matches!(settings.conduct.interface, crate::Interface::Skip) {
             options.enrol_pairs_for_skip();
         }
-        options.dial = ports.as_ref().map(Ports::addresses).transpose()?.unwrap_or_default();
+        let mut proxy = None;
+        if settings.proxy {
+            let started =
+                Proxy::start(&settings.program, machines(network).collect(), journal.clone()).await?;
+            (proxy, options.dial) = (Some(started.0), started.1);
+        }
         options.simulation.wait_for_start = true;
         options.simulation.record = Some(std::path::absolute(folder.path().join(LINK_RECORD))?);
         options.simulation.record_keys = settings.proxy;
 
         let mut cluster = Cluster::prepare(&settings.program, folder.path(), network, options)?;
         let operator = Arc::new(cluster.operator()?);
-        let proxy = ports.map(|ports| start_proxy(ports, &cluster, journal, scenario.seed)).transpose()?;
+        if let Some(proxy) = &mut proxy {
+            proxy.order(Order::Serve { dir: folder.path().into(), seed: scenario.seed }).await?;
+        }
         for (name, cores) in &settings.pins {
             let machine = operator.map.machine_named(name).ok();
             cluster
@@ -98,15 +103,20 @@ impl Rig {
         Ok(())
     }
 
-    pub fn sample(&mut self, at_s: f64) {
+    pub fn sample_cpu(&mut self, at_s: f64) {
         let nodes = self.operator.map.machines().map(|id| (Part::Machine(id), self.cluster.pid(id)));
         let others = [
             (Part::LinkSimulator, self.cluster.simulator_pid()),
+            (Part::Proxy, self.proxy.as_ref().and_then(Proxy::pid)),
             (Part::Generator, Some(std::process::id())),
         ];
         let processes: Vec<_> = nodes.chain(others).filter_map(|(part, pid)| Some((part, pid?))).collect();
+        self.meter.sample_cpu(at_s, &processes);
+    }
+
+    pub fn sample_sizes(&mut self, at_s: f64) {
         let folders: Vec<_> = self.operator.map.machines().map(|machine| self.data_folder(machine)).collect();
-        self.meter.sample(at_s, &processes, &folders);
+        self.meter.sample_sizes(at_s, &folders);
     }
 
     pub fn kill(&mut self, machine: MachineId) -> Result<()> {
@@ -119,17 +129,6 @@ fn machines(network: &Network) -> impl Iterator<Item = MachineId> {
     network.node_ids().map(MachineId::first).flat_map(|first| {
         [first].into_iter().chain(network.node(first.node).standby.then(|| first.partner()))
     })
-}
-
-fn start_proxy(ports: Ports, cluster: &Cluster, journal: &Journal, seed: u64) -> Result<Proxy> {
-    let map = cluster.operator()?.map;
-    let peer = |machine| {
-        let name = map.machine_name(machine);
-        let credentials = cluster.layout().node(&name).identity().read()?.credentials()?;
-        Ok((machine, Peer { credentials, listen: cluster.settings(&name)?.peer_listen }))
-    };
-    let peers = map.machines().map(peer).collect::<Result<_>>()?;
-    Proxy::start(ports, peers, Trust::load([cluster.layout().ca()])?, journal.clone(), seed)
 }
 
 /// Asks one machine for its status, and so its alarms, out of step with other nodes'.

@@ -75,8 +75,7 @@ async fn answer(request: Request<Incoming>) -> Result<Response<Full<Bytes>>, Inf
 
 async fn play(scenario: &Scenario, kit: &LoadKit, conduct: Conduct) -> Result<Value> {
     let journal = Journal::default();
-    let mut generator =
-        Generator::new(&scenario.network, &scenario.pairs(), kit, conduct, journal.clone(), 0)?;
+    let mut generator = Generator::new(&scenario.network, &scenario.pairs(), kit, conduct, journal.clone())?;
     ensure!(generator.connect().await?.is_empty(), "the do-nothing server refused a connection");
     let clock = Clock::starting_at(Instant::now());
     generator.start(clock, scenario.duration_s);

@@ -92,14 +92,12 @@ pub(crate) struct Generator {
 }
 
 impl Generator {
-    /// `other_files` are those that any proxy in this process will hold open.
     pub fn new(
         network: &Network,
         pairs: &[Pair],
         kit: &LoadKit,
         conduct: Conduct,
         journal: Journal,
-        other_files: u64,
     ) -> Result<Self> {
         let (files, _) = rlimit::Resource::NOFILE.get()?;
         let needed = 2 * pairs.len() as u64 + SPARE_FILES;
@@ -108,7 +106,7 @@ impl Generator {
         let is_paired = |node: &&NodeId| paired.contains(&network.node(**node).name);
         let master_spares = pairs.iter().map(|pair| &pair.from).filter(is_paired).count() as u64;
         let slave_spares = pairs.iter().map(|pair| &pair.to).filter(is_paired).count() as u64;
-        let has_room = |spares| spares == 0 || needed + spares + other_files <= files;
+        let has_room = |spares| spares == 0 || needed + spares <= files;
         let (masters_have_spares, lacks_spares) =
             (has_room(master_spares), !has_room(master_spares + slave_spares));
         ensure!(

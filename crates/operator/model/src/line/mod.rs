@@ -15,13 +15,13 @@ use crate::write::is_default;
 
 const MAX_DELAY_MS: f64 = 10_000.0;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Line {
     pub place: Place,
     pub conditions: Conditions,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Place {
     /// As `Sites`, with every node.
     Everywhere,
@@ -35,7 +35,7 @@ pub enum Place {
 }
 
 /// Each holds in both directions. The default is a perfect line.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
     pub round_trip_ms: f64,
     /// A round trip takes up to this much longer.

@@ -3,25 +3,29 @@
 //! node's own two machines holds key, and is not recorded.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, MutexGuard};
 
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
+use keybraid_cluster::{Layout, Operator};
+use keybraid_config::NodeSettings;
 use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
 use keybraid_core::{LinkEnds, MachineId, NodeId};
-use keybraid_node::framing::{
-    CATCH_UP_PROTOCOL, HISTORY_PROTOCOL, TRAIL_PROTOCOL, agree_version, push_frame, read_frame,
-};
+use keybraid_model::Lines;
+use keybraid_node::framing::{agree_version, push_frame, read_frame};
 use keybraid_tls::{Credentials, Identity, ServerName, Trust};
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::Instant;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::server::Acceptor;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
-use crate::journal::{Event, Journal};
-use crate::lines::SharedLines;
+use super::lines::SharedLines;
+use crate::journal::{Journal, Stamp};
 use crate::workers::{Workers, cores};
 
 const READ_BUFFER_BYTES: usize = 2048;
@@ -29,7 +33,7 @@ const CORES_PER_THREAD: usize = 4;
 const MAX_THREADS: usize = 4;
 
 /// What is being done to the traffic at the moment.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Interference {
     /// Each group is cut off from all other nodes.
     pub partitions: Vec<Vec<NodeId>>,
@@ -45,70 +49,71 @@ impl Interference {
     }
 }
 
+/// A packet between two nodes, as it was sent.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Recorded {
+    pub from: NodeId,
+    pub to: NodeId,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
 /// A machine, as the proxy needs it to pose as that one and to reach it.
-pub(crate) struct Peer {
-    pub credentials: Credentials,
-    pub listen: SocketAddr,
+struct Peer {
+    credentials: Credentials,
+    listen: SocketAddr,
 }
 
-/// One port for each machine, opened before the nodes are told where to dial.
-pub(crate) struct Ports(BTreeMap<MachineId, std::net::TcpListener>);
-
-impl Ports {
-    pub fn open(machines: impl Iterator<Item = MachineId>) -> std::io::Result<Self> {
-        machines
-            .map(|machine| Ok((machine, std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)))
-            .collect::<Result<_, _>>()
-            .map(Self)
-    }
-
-    pub fn addresses(&self) -> std::io::Result<HashMap<MachineId, SocketAddr>> {
-        self.0.iter().map(|(machine, port)| Ok((*machine, port.local_addr()?))).collect()
-    }
-}
-
-pub(crate) struct Proxy {
-    pub lines: Arc<SharedLines>,
+pub(super) struct Bridges {
+    shared: Arc<Shared>,
     interference: watch::Sender<Interference>,
     _workers: Vec<Workers>,
 }
 
 struct Shared {
-    lines: Arc<SharedLines>,
+    lines: SharedLines,
     peers: HashMap<MachineId, Peer>,
     ids: HashMap<Arc<str>, MachineId>,
     trust: Trust,
     interference: watch::Receiver<Interference>,
-    journal: Journal,
+    journal: Journal<Recorded>,
 }
 
-impl Proxy {
-    pub fn start(
-        ports: Ports,
-        peers: HashMap<MachineId, Peer>,
-        trust: Trust,
-        journal: Journal,
-        seed: u64,
-    ) -> Result<Self> {
+impl Bridges {
+    /// Each port stands for one machine of the operator's directory `dir`.
+    pub fn start(ports: BTreeMap<MachineId, std::net::TcpListener>, dir: &Path, seed: u64) -> Result<Self> {
+        let (layout, map) = (Layout::new(dir)?, Operator::open(dir)?.map);
+        let peer = |machine| {
+            let bundle = layout.node(&map.machine_name(machine));
+            let listen = NodeSettings::parse(&std::fs::read_to_string(bundle.config())?)?.peer_listen;
+            Ok((machine, Peer { credentials: bundle.identity().read()?.credentials()?, listen }))
+        };
+        let peers: HashMap<_, _> = map.machines().map(peer).collect::<Result<_>>()?;
+        let (trust, journal) = (Trust::load([layout.ca()])?, Journal::default());
         let threads = (cores() / CORES_PER_THREAD).clamp(1, MAX_THREADS);
         let workers: Vec<_> = (0..threads).map(|_| Workers::new("proxy", 1)).collect::<Result<_, _>>()?;
         let ids =
             peers.iter().map(|(machine, peer)| (peer.credentials.identity.name.clone(), *machine)).collect();
         let (sender, interference) = watch::channel(Interference::default());
-        let lines = Arc::new(SharedLines::new(seed));
-        let shared = Arc::new(Shared { lines: lines.clone(), peers, ids, trust, interference, journal });
-        for ((machine, listener), workers) in ports.0.into_iter().zip(workers.iter().cycle()) {
+        let shared =
+            Arc::new(Shared { lines: SharedLines::new(seed), peers, ids, trust, interference, journal });
+        for ((machine, listener), workers) in ports.into_iter().zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
-            let mut tls = keybraid_tls::peer_server(&shared.peers[&machine].credentials, &shared.trust)?;
-            Arc::make_mut(&mut tls)
-                .alpn_protocols
-                .extend([CATCH_UP_PROTOCOL, HISTORY_PROTOCOL, TRAIL_PROTOCOL].map(Vec::from));
-            let accepting = shared.clone().accept(listener, tls.into(), machine);
+            let tls = keybraid_tls::peer_server(&shared.peers[&machine].credentials, &shared.trust)?;
+            let accepting = shared.clone().accept(listener, tls, machine);
             workers.spawn(async {
                 accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}"))
             });
         }
-        Ok(Self { lines, interference: sender, _workers: workers })
+        Ok(Self { shared, interference: sender, _workers: workers })
+    }
+
+    pub fn lines(&self) -> MutexGuard<'_, Lines> {
+        self.shared.lines.lock()
+    }
+
+    pub fn take_packets(&self) -> Vec<(Stamp, Recorded)> {
+        self.shared.journal.take_stamped(Stamp::now())
     }
 
     pub fn interfere(&self, interference: Interference) {
@@ -120,7 +125,7 @@ impl Shared {
     async fn accept(
         self: Arc<Self>,
         listener: std::net::TcpListener,
-        tls: TlsAcceptor,
+        tls: Arc<ServerConfig>,
         machine: MachineId,
     ) -> Result<()> {
         let listener = TcpListener::from_std(listener)?;
@@ -130,12 +135,21 @@ impl Shared {
         }
     }
 
-    async fn bridge(self: Arc<Self>, near: TcpStream, tls: TlsAcceptor, callee: MachineId) -> Result<()> {
+    async fn bridge(
+        self: Arc<Self>,
+        near: TcpStream,
+        mut tls: Arc<ServerConfig>,
+        callee: MachineId,
+    ) -> Result<()> {
         let Peer { credentials, listen } = &self.peers[&callee];
         let far = TcpStream::connect(listen).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
-        let mut near = Box::pin(tls.accept(near)).await?;
+        let hello = Box::pin(LazyConfigAcceptor::new(Acceptor::default(), near)).await?;
+        if let Some(asked) = hello.client_hello().alpn() {
+            Arc::make_mut(&mut tls).alpn_protocols = asked.map(Vec::from).collect();
+        }
+        let mut near = Box::pin(hello.into_stream(tls)).await?;
         let dialler = *self.ids.get(&Identity::of_peer(near.get_ref().1)?.name).context("unknown dialler")?;
         self.joined(dialler, callee).await?;
         self.lines.shake_hands(dialler, callee).await;
@@ -180,7 +194,7 @@ impl Shared {
             let bytes = read_frame(&mut input).await.ok()?;
             let frame = self.pass(&bytes, from, to);
             if from.node != to.node {
-                self.journal.push(Event::Packet { at: Instant::now(), from: from.node, to: to.node, bytes });
+                self.journal.push(Recorded { from: from.node, to: to.node, bytes });
             }
             Some((frame, input))
         });

@@ -16,7 +16,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 const TRIPS_TO_CONNECT: Micros = 4;
 const FRAMES_PER_WRITE: usize = 32;
 
-pub(crate) struct SharedLines {
+pub(super) struct SharedLines {
     lines: Mutex<Lines>,
     began: Instant,
 }
