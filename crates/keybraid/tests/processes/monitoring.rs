@@ -114,7 +114,7 @@ async fn a_health_probe_is_no_refused_caller() {
     };
     until("the stranger is in the trail", async || !refusals().await.is_empty()).await;
     let found = refusals().await;
-    assert!(found.iter().all(|line| line.contains("corrupt message")), "{found:?}");
+    assert!(found.iter().all(|line| line.contains("did not begin with TLS")), "{found:?}");
 }
 
 #[tokio::test]

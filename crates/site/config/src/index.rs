@@ -44,7 +44,6 @@ pub struct Enrolment {
     pub short_keys: bool,
     /// It is another operator's, and `node` is the gateway.
     pub is_foreign: bool,
-    pub version_4_ids: bool,
 }
 
 impl Enrolment {
@@ -77,6 +76,8 @@ struct Shard {
     times_revoked: HashMap<u32, u32>,
     /// Each foreign application's name, and its peer's.
     behind: HashMap<u32, [AppName; 2]>,
+    /// Those of them whose keys have IDs of version 4.
+    version_4_ids: HashMap<u32, ()>,
     /// Every home of each name that is foreign, or has been.
     gateways: HashMap<u32, Vec<NodeId>>,
     /// These three only for applications that may call this node. The first has the names of those that are restricted.
@@ -187,7 +188,6 @@ impl AppIndex {
             accept_single_path,
             short_keys,
             is_foreign: application.behind.is_some(),
-            version_4_ids: application.version_4_ids,
             ..*entry
         };
         let (shard, at) = entry.place();
@@ -198,6 +198,7 @@ impl AppIndex {
         set(&mut shard.naming, at, is_naming.then(|| application.name.as_str().into()));
         let homes = || earlier.iter().map(|stay| stay.node).chain([home]).collect();
         set(&mut shard.gateways, at, (application.behind.is_some() || application.was_foreign).then(homes));
+        set(&mut shard.version_4_ids, at, application.version_4_ids.then_some(()));
         set(&mut shard.times_revoked, at, (times > 0).then_some(times));
         set(&mut shard.only_certs, at, application.only_certs.filter(|_| is_here).map(Into::into));
         set(
@@ -248,7 +249,6 @@ impl AppIndex {
                 accept_single_path,
                 short_keys,
                 is_foreign: false,
-                version_4_ids: false,
             }
         };
         Ok(entry.or_insert_with(new).into_mut())
@@ -330,6 +330,10 @@ impl AppIndex {
     /// The peer that a foreign application lives behind.
     pub fn behind(&self, application: Enrolment) -> Option<&str> {
         self.shard(application.shard).behind.get(&application.name_at).map(|[_, peer]| peer.as_str())
+    }
+
+    pub fn has_version_4_ids(&self, foreign: Enrolment) -> bool {
+        self.shard(foreign.shard).version_4_ids.contains_key(&foreign.name_at)
     }
 
     /// The nodes where a foreign application has ever lived, retired ones too.

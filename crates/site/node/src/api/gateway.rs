@@ -105,7 +105,7 @@ pub fn check_forms(config: &Loaded, state: &keybraid_gateway::State) -> anyhow::
         config.directory.foreign_here().filter(|_| config.formats.allows(AFTER_0_4))
     {
         anyhow::ensure!(
-            enrolment.version_4_ids || !state.is_set_to_version_4(&one_spelling(peer)),
+            config.directory.has_version_4_ids(enrolment) || !state.is_set_to_version_4(&one_spelling(peer)),
             "`version_4_ids` in gateway.toml no longer has any effect, and {name:?} is enrolled without it. Delete that \
              line. If {peer:?} needs such IDs, revoke {name:?} and enrol it again with --version-4-ids"
         );

@@ -78,7 +78,7 @@ impl KeyService {
             former,
             revoked,
             key_lifetime_s: config.core.limits.key_lifetime_s,
-            version_4_ids: foreign.version_4_ids,
+            version_4_ids: config.directory.has_version_4_ids(foreign),
         })
     }
 
