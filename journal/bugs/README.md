@@ -54,7 +54,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K664](K664.md): one ID, with its bytes, goes to two pairs through one gateway
 - [K677](K677.md) (**limit**): a gateway takes a key that its peer sends again after two hours for a new one
 - [K726](K726.md) (**limit**): while a slave's node is silent, the keys that it last gave out stay on the master's disk
-- [K733](K733.md) (**open**): two nodes get the same `mask.key`
+- [K733](K733.md): two nodes get the same `mask.key`
 - [K734](K734.md): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
 - [K741](K741.md): a saved ruleset brought back an old firewall table
@@ -170,7 +170,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L74](L74.md): a rise of the lifetime was lost while the slave's node was silent
 - [L76](L76.md): 
 - [L77](L77.md): a crash took back a rise of `key_lifetime_s`
-- [L78](L78.md) (**open**): after a restore of every node, a key that only a stray copy of a standby had was not found
+- [L78](L78.md): after a restore of every node, a key that only a stray copy of a standby had was not found
 - [L79](L79.md): an old disk gave a retry keys that had been erased
 - [L80](L80.md): after a lost disk, a waiting call got a single-path key for a SKIP slave
 - [L81](L81.md): with a relay down, a master's node never heard that its slave uses SKIP
@@ -249,7 +249,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
 - [L921](L921.md): an open `batch` pipe spreads an unchecked removal
 - [L922](L922.md): a recorder is replaced with a lost site's only wraps
-- [L936](L936.md) (**open**): a stopped node is retired with the only copy of a key for another node
+- [L936](L936.md): a stopped node is retired with the only copy of a key for another node
 - [L971](L971.md): a void that fails still ends a slave's retry
 - [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
 - [L1000](L1000.md): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
@@ -266,6 +266,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1482](L1482.md): behind nginx, a slave that closes with its reply unread loses the key
 - [L1490](L1490.md): a Java slave that times out and asks again gets 400
 - [L1491](L1491.md): an idle node empties a device, and discards the key
+- [L1493](L1493.md): `Owners` leaves before its commit, and a revocation erases another pair's key
+- [L1500](L1500.md): a site lets a former recovery node erase its masks before it has stored that
+- [L1700](L1700.md) (**open**): after a restore of every node, a stray copy that takes a dead machine's place loses the keys that only it had
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -583,6 +586,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1353](W1353.md): a disk that may be old forgets the token of a key that has just been finished
 - [W1492](W1492.md): an empty folder with a new storage key passes for a new machine
 - [W1600](W1600.md): a gateway drops optional extensions
+- [W1680](W1680.md): `plan --dir` calls one busy pair "674 pairs"
+- [W1681](W1681.md): a machine's death has no row in the history, and 8 s without cover read as 2
 
 ## Replies that are lost
 
@@ -915,10 +920,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
+- [T780](T780.md): some known issues had only tests that pass whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
-- [T782](T782.md) (**open**): the judges skip retries after a move or two lost disks
+- [T782](T782.md) (**open**): some tests on real processes pass a needless refusal
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
 - [T1351](T1351.md): the search counts a key as kept by a second copy that no node has heard of
 - [T1354](T1354.md): the search gives a recovered slave too little reading to move on from a key
 - [T1355](T1355.md): the search holds a site to a raise of the lifetime that it never ran with
+- [T1494](T1494.md): on a busy host, a drill's proxy runs out of open files
