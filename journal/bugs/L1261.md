@@ -10,6 +10,15 @@
 
 **Not taken.** Signing several editions in one command would save nothing, since each carries the descriptions that the trails may still lack. They would have to be published in turn, as `batch` does.
 
-**Cost.** A node holds the description while that edition and the next are in force, and enters it in one commit. That adds to [P194](P194.md): its 250,000 enrolments in one `sync` took 479 MB in one run of a debug build, where its page has 125 MB. Entering them a part at a time may cut that, and was not tried.
+**Cost.** A node holds the description, as text and as lines, until a later whole edition drops it. That adds to [P194](P194.md). Its script's 250,000 enrolments took this much, in debug builds:
 
-**Test.** `bugs/cases/l1261_enrolments_past_ten_thousand.py`.
+| | MB | Runs |
+|---|---|---|
+| With 10,000 named, from that page | 125 | |
+| With all named, in one commit | 479 | 1 |
+| Entered 4,000 at a time, each part folded before the next | 294, 301 | 2 |
+| Also with no second parse of an edition that the node holds, and a description over 2 MiB dropped once two trails have it | 185 | 1 |
+
+A crash between two parts has the change entered again from its start, so some lines come twice and none is lost. The rest would go if the description travelled as a file beside the edition, which needs a new format.
+
+**Tests.** `bugs/cases/l1261_enrolments_past_ten_thousand.py`, and `a_description_of_megabytes_…` in `crates/site/config/tests/editions.rs`.

@@ -8,4 +8,4 @@
 
 **Fix to try.** Write pieces to disk as they come, and build the index from that file. A whole edition that only takes in deltas could keep the index that the node has.
 
-**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`. Its 250,000 applications have no certificates, and took 125 MB.
+**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`. Its 250,000 applications have no certificates, and took 185 MB, or 125 MB before [each enrolment was named](L1261.md).

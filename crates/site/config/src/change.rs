@@ -103,7 +103,8 @@ fn first_revocations(heads: &[&Head], old: &Loaded) -> Option<BTreeMap<String, u
 pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refused>) {
     let folder = old.folder.reopen().map_err(Refused::Disk);
     // A damaged copy is written again from memory.
-    let on_disk = Editions::read_from(folder.as_ref().unwrap_or(&old.folder)).unwrap_or_default();
+    let on_disk = Editions::read_beside(folder.as_ref().unwrap_or(&old.folder), &old.editions, None)
+        .unwrap_or_default();
     let mut editions = match gather(old, &on_disk, &update.editions) {
         Ok(editions) => editions,
         Err(refused) => return (None, Err(refused)),
@@ -158,8 +159,8 @@ pub fn change(old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refus
 /// Adds to the node's files any of these editions that they lack, so that their revocations outlast a restart.
 pub fn save_editions(folder: &Folder, editions: &Editions) -> Result<()> {
     let folder = folder.reopen()?;
-    let mut on_disk =
-        Editions::read_beside(&folder, editions.in_force.as_ref()).unwrap_or_else(|_| editions.clone());
+    let mut on_disk = Editions::read_beside(&folder, editions, editions.in_force.as_ref())
+        .unwrap_or_else(|_| editions.clone());
     on_disk.awaited.clear();
     on_disk.add(editions);
     folder.replace(on_disk.replacements(&folder)).map(drop)

@@ -2,6 +2,7 @@
 //! an operator. It holds no secret, and can be checked whoever passes it on.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
@@ -31,6 +32,8 @@ const PURPOSE: &str = "edition";
 const MAX_HISTORY: usize = 1000;
 /// Earlier changes keep their descriptions, newest first, until they come to this much.
 const MAX_DESCRIPTION_BYTES: usize = 128 << 10;
+/// A longer one goes as soon as the audit trails have it, since every node holds it in memory.
+const MAX_KEPT_DESCRIPTION_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -211,10 +214,13 @@ impl Edition {
         }
         let mut bytes = 0;
         for (_, change) in &mut history {
-            if bytes > MAX_DESCRIPTION_BYTES && change.number <= entered {
-                change.what.clear();
+            let own = change.what.iter().map(String::len).sum::<usize>();
+            if change.number <= entered && (bytes > MAX_DESCRIPTION_BYTES || own > MAX_KEPT_DESCRIPTION_BYTES)
+            {
+                change.what = Vec::new();
+            } else {
+                bytes += own;
             }
-            bytes += change.what.iter().map(String::len).sum::<usize>();
         }
         let change = Change::by(
             operator,
@@ -435,6 +441,23 @@ impl Edition {
 
     pub fn to_text(&self) -> String {
         serde_json::to_string(self).expect("an edition is plain data") + "\n"
+    }
+
+    /// Whether this is its text, with no newline. It makes no copy of that.
+    pub(super) fn has_text(&self, text: &str) -> bool {
+        struct Rest<'a>(&'a [u8]);
+        impl io::Write for Rest<'_> {
+            fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+                self.0 = self.0.strip_prefix(bytes).ok_or(io::ErrorKind::InvalidData)?;
+                Ok(bytes.len())
+            }
+
+            fn flush(&mut self) -> io::Result<()> {
+                Ok(())
+            }
+        }
+        let mut rest = Rest(text.as_bytes());
+        serde_json::to_writer(&mut rest, self).is_ok() && rest.0.is_empty()
     }
 
     /// A digest of the contents alone, since one message has many valid signatures.

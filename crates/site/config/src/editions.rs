@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 
 use super::delta::Delta;
 use super::edition::{Edition, SharedFile};
@@ -42,22 +42,30 @@ impl Editions {
     }
 
     pub(super) fn read_from(folder: &Folder) -> Result<Self> {
-        Self::read_beside(folder, None)
+        Self::read_beside(folder, &Self::default(), None)
     }
 
-    /// The deltas are not read again if they are those of `written`, by their base and size.
-    pub(super) fn read_beside(folder: &Folder, written: Option<&Edition>) -> Result<Self> {
+    /// An edition may take tens of megabytes, so one that is `held` is shared. The deltas are not read again if they are
+    /// those of `written`, by their base and size.
+    pub(super) fn read_beside(folder: &Folder, held: &Self, written: Option<&Edition>) -> Result<Self> {
+        let parse = |text: &str| match held.all().map(Edition::base).find(|it| it.has_text(text.trim_end())) {
+            Some(edition) => Ok(edition),
+            None => Edition::parse(text),
+        };
         let size =
             folder.deltas_paths().flat_map(|path| path.metadata()).map(|file| file.len() as usize).max();
         let extend = |base: Edition| {
             let known = written.filter(|it| it.base().id() == base.id() && Some(it.deltas_bytes()) == size);
             known.cloned().map_or_else(|| with_deltas(folder, base), Ok)
         };
-        let in_force = read_if_there(folder, EDITION_FILE)?.map(extend).transpose()?;
+        let in_force = read_if_there(folder, EDITION_FILE, parse)?.map(extend).transpose()?;
         let mut editions = Self { in_force, ..Self::default() };
-        let aside: Option<Vec<Edition>> = read_if_there(folder, ASIDE_FILE)?;
+        let aside: Option<Vec<Edition>> = read_if_there(folder, ASIDE_FILE, |text| {
+            serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter().map(|it| parse(it.get())).collect()
+        })?;
         aside.into_iter().flatten().for_each(|edition| editions.set_aside(edition));
-        let awaited: Option<Vec<Head>> = read_if_there(folder, AWAITED_FILE)?;
+        let awaited: Option<Vec<Head>> =
+            read_if_there(folder, AWAITED_FILE, |text| Ok(serde_json::from_str(text)?))?;
         awaited.iter().flatten().for_each(|head| editions.expect(head));
         Ok(editions)
     }
@@ -204,10 +212,10 @@ fn list_text<'a>(folder: &Folder, name: &'a str, list: &[impl Serialize]) -> Opt
     is_needed.then(|| (name, serde_json::to_string(list).expect("plain data") + "\n"))
 }
 
-fn read_if_there<T: DeserializeOwned>(folder: &Folder, name: &str) -> Result<Option<T>> {
+fn read_if_there<T>(folder: &Folder, name: &str, parse: impl Fn(&str) -> Result<T>) -> Result<Option<T>> {
     let read = || match folder.text(name.as_ref()) {
         Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
-        text => Ok(Some(serde_json::from_str(&text?)?)),
+        text => parse(&text?).map(Some),
     };
     read().with_context(|| folder.join(name).display().to_string())
 }

@@ -78,3 +78,16 @@ fn a_large_change_is_still_described_to_a_node_that_gets_only_a_later_edition() 
     let (_, change) = later.changes().find(|(id, _)| *id == large.id()).unwrap();
     assert!(change.what == what);
 }
+
+/// L1261.
+#[test]
+fn a_description_of_megabytes_is_carried_only_until_the_trails_have_it() {
+    let (ann, none) = (operator("ann"), Revocations::default());
+    let (small, what) = (after(&[], &ann, &none), vec!["x".repeat(100); 30_000]);
+    let large = Edition::sign(&ann, &[small], what, &Default::default(), none.clone()).unwrap();
+    for (entered, lines) in [(1, [30_000, 0]), (2, [0, 1])] {
+        let (parents, files) = (std::slice::from_ref(&large), Default::default());
+        let next = Edition::sign_abridged(&ann, parents, Vec::new(), &files, none.clone(), entered).unwrap();
+        assert!(next.history.iter().map(|(_, change)| change.what.len()).eq(lines), "{entered}");
+    }
+}

@@ -74,7 +74,7 @@ impl ChangeTrail {
             None => self.change_at_start(old, &new),
         });
         let is_same = old.is_some_and(|old| (&old.revision, &old.settings) == (&new.revision, &new.settings));
-        if is_same || event.is_some_and(|event| !self.enter(vec![event])) {
+        if is_same || event.is_some_and(|event| !self.enter([event])) {
             return;
         }
         new.unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -111,21 +111,23 @@ impl ChangeTrail {
         if let Some(deltas) = last.and_then(|(last, edition)| edition.deltas_after(last.id())) {
             return self.record_deltas(&deltas);
         }
-        let (mut events, mut held) = (Vec::new(), BTreeSet::new());
+        // One change may have hundreds of thousands of lines, so its events are made as they are entered.
+        let (mut events, mut held) = (Vec::<Box<dyn Iterator<Item = Event>>>::new(), BTreeSet::new());
         let changes: Vec<_> = new.editions.in_force.iter().flat_map(|edition| edition.changes()).collect();
         for (id, change) in changes.into_iter().rev() {
             // This machine may have entered it before it lost.
             let mark = if change.lost { format!("{id} lost") } else { id.to_owned() };
             if !self.entered.contains(&mark) {
-                events.extend(events_of(change));
+                events.push(Box::new(events_of(change, change.lost)));
             }
             if !self.entered.contains(id) {
-                events.extend(change.approvers.iter().map(|by| approval(by, change.number)));
+                events.push(Box::new(change.approvers.iter().map(|by| approval(by, change.number))));
             }
             held.extend([mark, id.to_owned()]);
         }
         for edition in new.editions.in_force.iter().filter(|it| !self.entered.contains(it.id())) {
-            events.extend(edition.approvers().iter().map(|by| approval(&by.to_string(), edition.number())));
+            let approvers = edition.approvers().iter();
+            events.push(Box::new(approvers.map(|by| approval(&by.to_string(), edition.number()))));
         }
         for rival in new.editions.rivals() {
             // Nobody has checked its signer's description, and it repeats that signer's earlier ones.
@@ -133,8 +135,8 @@ impl ChangeTrail {
                 for (name, times) in &rival.revocations.applications {
                     let mark = format!("{name:?} revoked {times}");
                     if !self.entered.contains(&mark) {
-                        let what = vec![format!("revoke application {name:?}")];
-                        events.extend(events_of(&Change { what, lost: false, ..rival.change.clone() }));
+                        let event = event_of(&rival.change, false, &format!("revoke application {name:?}"));
+                        events.push(Box::new(std::iter::once(event)));
                     }
                     held.insert(mark);
                 }
@@ -142,14 +144,12 @@ impl ChangeTrail {
             }
             let mark = format!("{} raced", rival.id());
             if !self.entered.contains(&mark) {
-                events.extend(events_of(&Change { lost: true, ..rival.change.clone() }));
+                events.push(Box::new(events_of(&rival.change, true)));
             }
             held.insert(mark);
         }
-        if events.is_empty() {
-            return;
-        }
-        if self.enter(events) {
+        let mut events = events.into_iter().flatten().peekable();
+        if events.peek().is_some() && self.enter(events) {
             self.entered.clear();
             self.note(held, File::create(&self.path));
         }
@@ -157,7 +157,7 @@ impl ChangeTrail {
 
     /// All before them has been entered.
     fn record_deltas(&mut self, deltas: &[Delta]) {
-        if self.enter(deltas.iter().flat_map(|delta| events_of(delta.change())).collect()) {
+        if self.enter(deltas.iter().map(Delta::change).flat_map(|change| events_of(change, change.lost))) {
             self.note(
                 deltas.iter().map(|delta| delta.id().into()).collect(),
                 File::options().append(true).open(&self.path),
@@ -166,9 +166,9 @@ impl ChangeTrail {
     }
 
     /// A revocation must take effect even if it cannot be entered. The next change tries again.
-    fn enter(&self, events: Vec<Event>) -> bool {
+    fn enter(&self, events: impl IntoIterator<Item = Event>) -> bool {
         let failed = |cause: &_| tracing::error!("cannot enter a change in the audit trail: {cause}");
-        self.audit.record(events).inspect_err(failed).is_ok()
+        self.audit.record_in_parts(events).inspect_err(failed).is_ok()
     }
 
     fn note(&mut self, ids: BTreeSet<String>, file: io::Result<File>) {
@@ -184,23 +184,22 @@ fn approval(by: &str, edition: u64) -> Event {
     Event::new("approved", by).with("edition", edition)
 }
 
-fn events_of(change: &Change) -> Vec<Event> {
-    let event = |what: &str| {
-        let kind = match what.split(' ').next() {
-            _ if change.lost => "lost-a-race",
-            Some("enrol") => "enrolled",
-            Some("revoke") => "revoked",
-            Some("add") => "added",
-            Some("retire") => "retired",
-            _ => "changed",
-        };
-        let event = Event::new(kind, &change.by).with("what", what);
-        event.with("edition", change.number).with("signed_unix_ms", change.unix_ms)
+fn events_of(change: &Change, has_lost: bool) -> impl Iterator<Item = Event> {
+    let unsaid = change.what.is_empty().then_some("(too long ago for the edition to say)");
+    change.what.iter().map(String::as_str).chain(unsaid).map(move |what| event_of(change, has_lost, what))
+}
+
+fn event_of(change: &Change, has_lost: bool, what: &str) -> Event {
+    let kind = match what.split(' ').next() {
+        _ if has_lost => "lost-a-race",
+        Some("enrol") => "enrolled",
+        Some("revoke") => "revoked",
+        Some("add") => "added",
+        Some("retire") => "retired",
+        _ => "changed",
     };
-    match &change.what[..] {
-        [] => vec![event("(too long ago for the edition to say)")],
-        lines => lines.iter().map(|what| event(what)).collect(),
-    }
+    let event = Event::new(kind, &change.by).with("what", what);
+    event.with("edition", change.number).with("signed_unix_ms", change.unix_ms)
 }
 
 /// A change to files that no edition covers.

@@ -19,6 +19,7 @@ const PAGE_ENTRIES: usize = 5000;
 const SCAN_ENTRIES: u64 = 200_000;
 /// And after checking this many rows, each of which may hold only one entry.
 const SCAN_ROWS: usize = 20_000;
+const EVENTS_PER_PART: usize = 4000;
 const RUN_GAP_MS: u64 = 600_000;
 
 enum Found {
@@ -56,6 +57,19 @@ impl AuditReader {
     /// Adds these to the trail, all or none, and returns once they are durable.
     pub fn record(&self, events: impl IntoIterator<Item = Event>) -> Result<(), StoreError> {
         self.0.record(events)
+    }
+
+    /// The same for any number, in bounded memory. A crash or a failure may leave only the first few thousand.
+    pub fn record_in_parts(&self, events: impl IntoIterator<Item = Event>) -> Result<(), StoreError> {
+        let mut events = events.into_iter().peekable();
+        loop {
+            self.record(events.by_ref().take(EVENTS_PER_PART))?;
+            if events.peek().is_none() {
+                return Ok(());
+            }
+            // A fold holds the whole journal in memory.
+            drop(self.0.fold()?);
+        }
     }
 
     /// From now on, `hear` is called each time that events have become durable.
