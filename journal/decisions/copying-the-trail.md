@@ -44,6 +44,7 @@ The driver reads them back a page at a time (`Action::ReadTrail`). Release 0.4.0
 
 - **A reply waited for any entry about its key.** At a site with a standby, a client's second call then made the first wait for another commit, and rekeys with 70 ms syncs were late. A commit that waits for a standby now counts as a copy.
 - **Pairs with a far recorder and slow disks were refused for good.** A round trip of 150 ms and a sync of 60 ms outlast a call, so [S460](../bugs/S460.md) spread from tokens to every call. Of 400 fresh seeds with slow disks, 6 failed where 2 had.
-  A node with no recorder at all serves on, so refusing one with a late recorder would be perverse. After two late syncs at 75 ms or more, replies wait only for the confirmation, as before, and the same 2 seeds fail. The entry still goes at once, and is synced as it comes.
+  A node with no recorder at all serves on, so refusing one with a late recorder would be perverse. After two late syncs at 75 ms or more, replies wait only for the confirmation, as before, and the same 2 seeds fail. The entry still goes at once, and is synced as it comes. That leaves [L1541](../bugs/L1541.md).
+- **A slave's repeat was refused for good,** since it first waited 50 ms for evidence ([S1540](../bugs/S1540.md)).
 - **A full line got sound recorders replaced.** A sync was timed from when its message was sent. Once every call asked for one, a lossy line saw 11 sessions where it had had 1, and 25 of 100 calls were served where 81 had been. A sync is now owed from when its message arrives.
   Two wrong guesses came first: that larger parts of the backlog filled the line, and that a call's entry queued behind a batch's.

@@ -342,6 +342,53 @@ fn a_node_whose_recorder_is_too_far_to_sync_in_time_serves_on_and_copies_afterwa
     assert!(copied(&mut net, A, AuditEvent::Issued).is_superset(&given));
 }
 
+/// L1541.
+#[test]
+fn who_got_a_key_would_outlive_the_disk_of_a_node_that_did_not_wait_for_its_recorder() {
+    let is_kept = |round_trip_ms, is_cut_off: bool| {
+        let (mut net, pair) = recording(&[]);
+        copied(&mut net, B, AuditEvent::Delivered);
+        net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Everywhere)));
+        net.world().sync_time = 80 * MILLISECOND;
+        for _ in 0..30 {
+            net.wait(SECOND);
+            if let Ok(keys) = net.ask(&pair) {
+                let _ = net.collect(&pair, &keys);
+            }
+        }
+        let (keys, recorder) = (net.ask(&pair).unwrap(), net.recorder(B).unwrap());
+        net.wait(3 * SECOND);
+        let cut = is_cut_off.then(|| net.begin(Fault::Cut(B, Cut::Everyone)));
+        net.collect_within(5 * SECOND, &pair, &keys);
+        let kills = [net.kill(recorder, DiskFate::Kept), net.kill(B, DiskFate::Empty)];
+        kills.into_iter().chain(cut).for_each(|fault| net.end(fault));
+        net.wait(20 * SECOND);
+        copied(&mut net, B, AuditEvent::Delivered).contains(&keys.keys[0].0.untagged())
+    };
+    assert!(is_kept(0.0, false));
+    for is_kept in [is_kept(110.0, false), is_kept(0.0, true)] {
+        keybraid_bugs::open_bug("L1541", "no trail says", || assert!(is_kept, "no trail says who got a key"));
+    }
+}
+
+/// S1540. The second and third leave no time for the usual wait for evidence.
+#[test]
+fn a_slaves_repeat_is_served_however_far_the_recorder() {
+    for (round_trip_ms, sync_ms) in [(100.0, 1), (155.0, 1), (100.0, 50)] {
+        let (mut net, pair) = recording(&[]);
+        let keys = net.ask(&pair).unwrap();
+        net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Everywhere)));
+        net.world().sync_time = sync_ms * MILLISECOND;
+        for _ in 0..20 {
+            net.wait(SECOND);
+            let _ = net.ask(&Pair::new(1, B, A));
+        }
+        assert!(net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().is_ok());
+        let repeat = net.collect(&pair, &keys);
+        assert!(repeat.is_ok_and(|it| it.possible_repeat), "{round_trip_ms} {sync_ms}");
+    }
+}
+
 /// L1260.
 #[test]
 fn a_long_backlog_leaves_the_nodes_records_and_is_copied_whole() {

@@ -165,6 +165,7 @@ impl Recorder {
         if let Some(session) = &self.session {
             let round_trip = parts.election.round_trip(session.recorder.machine);
             node.on_copies_stored(session.stored, session.is_too_far(round_trip));
+            node.trail_copies().time_to_spare = is_second.then(|| session.time_to_spare(round_trip));
         }
         // A successor of a view that names another would not seal this one.
         if let Some(session) = self.session.as_ref().filter(|_| !parts.election.may_change_recorder()) {

@@ -7,7 +7,7 @@ use crate::stock::{Finding, Stocks};
 use crate::{CollectRequest, Denied, MILLISECOND, Micros, Refusal, WaitingFor};
 
 /// A repeat waits this long for evidence that the earlier reply was read, since requests on two
-/// connections can be seen in either order.
+/// connections can be seen in either order. It waits less if a far recorder needs the time.
 const EVIDENCE_WAIT: Micros = 50 * MILLISECOND;
 
 pub(super) fn look(
@@ -31,9 +31,10 @@ pub(super) fn look(
         return Step::refuse(Refusal::CatchingUp);
     }
     let (mut denied, mut awaited) = (None, None);
+    let evidence_wait = env.journal.copies.time_to_spare.map_or(EVIDENCE_WAIT, |it| it.min(EVIDENCE_WAIT));
     for key in &request.ids {
         match stocks.find(env, &request, arrived, *key) {
-            Finding::Unconfirmed if !env.reached(arrived + EVIDENCE_WAIT) => {
+            Finding::Unconfirmed if !env.reached(arrived + evidence_wait) => {
                 awaited = awaited.or(Some(WaitingFor::Evidence))
             }
             Finding::Ready | Finding::Unconfirmed => {}

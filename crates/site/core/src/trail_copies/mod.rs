@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use spilled::Page;
 use spilled::Spilled;
 
-use crate::{AuditEntry, KeyId, Secret, encoding};
+use crate::{AuditEntry, KeyId, Micros, Secret, encoding};
 
 /// Once so many wait, half of them are spilled.
 const MOST_IN_MEMORY: usize = 20_000;
@@ -64,6 +64,8 @@ pub(crate) struct TrailCopies {
     wants_sync: bool,
     /// No call could wait for this recorder's sync, so for the trail it is as good as none.
     is_too_far: bool,
+    /// If replies wait for a recorder, how much of a call's time that leaves.
+    pub time_to_spare: Option<Micros>,
 }
 
 /// For the journal.
@@ -212,6 +214,7 @@ impl TrailCopies {
         self.waiting.values_mut().for_each(|it| it.is_hurried = false);
         self.backlog = self.waiting.keys().copied().collect();
         (self.fresh, self.unstored, self.wants_sync, self.is_too_far) = Default::default();
+        self.time_to_spare = None;
     }
 
     /// Whether the disk has any that wait.

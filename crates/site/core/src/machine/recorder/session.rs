@@ -70,6 +70,8 @@ pub(in crate::machine) struct Session {
     last_ticket: Ticket,
     /// How many urgent entries in a row were stored too late.
     late_syncs: u32,
+    /// From when the last urgent entry was sent until word came that it was stored.
+    last_sync_took: Micros,
     /// Word of a gap that it saw up to this entry is out of date.
     resent_to: u64,
     /// The last entry that is on its disk.
@@ -101,6 +103,7 @@ impl Session {
             unstored: VecDeque::new(),
             last_ticket: Ticket::default(),
             late_syncs: 0,
+            last_sync_took: 0,
             resent_to: 0,
             stored: 0,
             backlog_part: 0,
@@ -119,6 +122,11 @@ impl Session {
     /// Whether its syncs keep coming too late because of its distance. A near one that is as late gets replaced.
     pub fn is_too_far(&self, round_trip: Micros) -> bool {
         self.late_syncs >= 2 && round_trip >= TOO_LATE - TOO_SLOW
+    }
+
+    /// How long a call can wait for something else first, and still have this recorder's answer in time.
+    pub fn time_to_spare(&self, round_trip: Micros) -> Micros {
+        TOO_LATE.saturating_sub(round_trip.max(self.last_sync_took))
     }
 
     /// Since when it has owed a sync. A line that is full is no fault of its disk.
@@ -145,8 +153,9 @@ impl Session {
             self.unstored.pop_front_if(|it| it.number <= stored)
         {
             self.stored_ticket = ticket;
+            self.last_sync_took = port.time() - sent_at;
             self.late_syncs =
-                if port.time() >= sent_at + TOO_LATE { self.late_syncs.saturating_add(1) } else { 0 };
+                if self.last_sync_took >= TOO_LATE { self.late_syncs.saturating_add(1) } else { 0 };
         }
         if lacks > Some(self.resent_to) {
             self.resent_to = self.sent;
