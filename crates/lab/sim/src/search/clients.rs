@@ -308,7 +308,10 @@ impl Clients {
             }
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
                 let exchange = order.exchange();
-                let went_with_disks = exchange.went_with_disks || order.is_out_of_reach(&lab.world);
+                // A copy that no node has heard still owes its keys to a slave that calls it.
+                let is_at_unheard_copy = call.is_at_copy && lab.world.has_unheard_copy(call.node);
+                let went_with_disks =
+                    exchange.went_with_disks || !is_at_unheard_copy && order.is_out_of_reach(&lab.world);
                 lab.safety.turned_away(seconds(now), &Exchange { went_with_disks, ..exchange }, denied);
                 if !order.is_revoked {
                     lab.safety.finished(seconds(now), order.pair as u32, &order.ids);

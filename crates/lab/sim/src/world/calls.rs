@@ -147,7 +147,7 @@ impl World {
 
     /// Whether one machine has refused the call, and its client waits for the other, whose own time is not yet up.
     pub fn awaits_other_machine(&self, id: RequestId) -> bool {
-        let is_in_time = |attempt: &Attempt| attempt.call == id && self.now - attempt.made_at <= DEADLINE;
+        let is_in_time = |attempt: &Attempt| attempt.call == id && self.now - attempt.made_at < DEADLINE;
         self.calls.open.get(&id).is_some_and(|call| call.failure.is_some())
             && self.calls.attempts.values().any(is_in_time)
     }

@@ -28,6 +28,22 @@ fn a_client_may_wait_for_a_second_machine_only_after_a_refusal_and_until_that_on
     }
 }
 
+#[test]
+fn the_second_machines_refusal_gives_the_first_no_more_time() {
+    let (mut net, request) = (Net::warm(), Request::Issue(Pair::a_to_b().request));
+    net.world().add_standby(A);
+    net.wait(3 * SECOND);
+    net.begin(at(Side::Second, Fault::Cut(A, Cut::Everyone)));
+    net.wait(SECOND);
+    net.begin(at(Side::First, Fault::Pause(A)));
+    net.world().steer(&request, Side::First);
+    let call = net.world().call(A, request, Delivery::Whole);
+    net.wait(DEADLINE - 1);
+    assert!(net.world().awaits_other_machine(call), "the second has not refused");
+    net.wait(1);
+    assert!(!net.answers.contains_key(&call) && !net.world().awaits_other_machine(call));
+}
+
 /// How long the slowest call takes, while a site that has issued so many batches gets their deeds back from its recorder.
 fn slowest_answer_after_a_restart(batches: u8) -> Micros {
     let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 1000.0))));
