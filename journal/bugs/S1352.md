@@ -14,4 +14,4 @@ The search stops at 6.349 s, after about 20,000 to each node.
 
 **Cost.** Such a retry may get its pads up to 20 ms later.
 
-**Test.** `the_seeds_of_k1363_l1350_s1352_and_w1353_pass`.
+**Test.** `a_retry_that_can_get_no_pads_raises_no_storm` in `scripted/standbys/exposed.rs`, and beside it the same with the fix taken out. The seed's course has since moved, so it no longer shows the bug.

@@ -89,6 +89,8 @@ pub enum Bug {
     DepositEarly,
     /// Likewise, tell a destination whose a key is.
     TellOwnersEarly,
+    /// Order a waiting retry's pads again at each packet.
+    OrderAtEachPacket,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -213,3 +213,35 @@ fn a_local_key_that_a_dead_standby_had_gets_another_second_copy() {
     let reply = settled(&mut net, |net| net.collect(&pair, &keys));
     assert!(reply.is_ok(), "the key is gone");
 }
+
+/// S1352. The key needs two pads, and the site is left alone with one keeper.
+#[test]
+fn a_retry_that_can_get_no_pads_raises_no_storm() {
+    let (mut net, _) = covered();
+    let pair = with_token(Pair::new(1, A, A)).with(|it| it.refuse_single_path = true);
+    net.rekey(&pair.clone().with(|it| it.retry = None));
+    let pauses = [R1, R2, R3].map(|node| net.begin(Fault::Pause(node)));
+    let keys = net.ask(&pair).unwrap();
+    assert!(net.wrap_of(&keys).is_none());
+    net.begin(kill(A, DiskFate::Kept, false).at(Which::Standby));
+    pauses.into_iter().for_each(|pause| net.end(pause));
+    net.wait(MILLISECOND);
+    let down = [R2, R3, B].map(|node| net.kill(node, DiskFate::Kept));
+    for _ in 0..4 {
+        let before = net.sent.len();
+        assert!(refusal(&net.ask(&pair)).is_some());
+        let packets = net.sent.len() - before;
+        assert!(packets < 300, "a storm of {packets} packets");
+        net.wait(300 * MILLISECOND);
+    }
+    down.into_iter().for_each(|fault| net.end(fault));
+    assert_kept(&mut net, &pair, &keys);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic = "a storm of"]
+fn it_would_if_it_ordered_them_at_each_packet() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::OrderAtEachPacket));
+    a_retry_that_can_get_no_pads_raises_no_storm();
+}
