@@ -1,4 +1,4 @@
-"""`report` counts the keys that the node answered with, and none of a refused call (docs/history.md).
+"""In `report`, the keys that refused calls took are `unseen` (docs/history.md).
 
 The peer's gateway is stopped, except in the control.
 """
@@ -12,7 +12,7 @@ from bugs.rig.gateways import joined
 
 def counted(net: Net) -> int:
     time.sleep(2)
-    return sum(pair["keys"] for pair in json.loads(net.run("report", "--json").stdout)["pairs"])
+    return sum(pair["keys"] - pair["unseen"] for pair in json.loads(net.run("report", "--json").stdout)["pairs"])
 
 
 @bug("W1210", "fixed", seconds=25)

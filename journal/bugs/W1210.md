@@ -14,3 +14,5 @@
 
 **Cost.** One look-up in the directory for each key, outside the engine, and that memory. It was not timed. While the gateway's node and the master's run different releases, `collected` is counted twice or not at all.
 [W1264](W1264.md) has what is left.
+
+**Since then.** [One rule](../decisions/counting-keys.md) has replaced this way of counting.

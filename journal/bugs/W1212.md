@@ -13,3 +13,5 @@
 **Tests.** `the_history_counts_no_retry_after_a_restart` in `crates/lab/sim/tests/scripted/trail.rs`, and `bugs/cases/w1212_report_counts_a_retry_again.py`.
 
 **Cost.** No further write or message. A retry no longer makes up for a count that went with a kill or a lost disk. [W1264](W1264.md) has what is left.
+
+**Since then.** [One rule](../decisions/counting-keys.md) has replaced this way of counting.

@@ -30,3 +30,5 @@ The script then accepted any count between the clients' and the trail's, which 0
 `keys` and `collected` are below the trail's entries after a refusal ([W799](W799.md)), a takeover, or a drain that ran out of time.
 
 **A narrower case.** If a machine is killed between a key's commit and its answer, and a retry gets that key, nobody counts it. That breaks no promise: the key was issued in the process's last second, which `docs/history.md` lists as missing after a kill. The trail has it.
+
+**Since then.** [One rule](../decisions/counting-keys.md) has replaced this way of counting.

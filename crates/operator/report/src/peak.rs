@@ -15,7 +15,7 @@ pub struct Hour {
     pub from: Time,
     pub keys: u64,
     pub refused: u64,
-    /// Those issued, and an estimate of those that a shortage kept back.
+    /// Those that masters got, and an estimate of those that a shortage kept back.
     pub asked_bits: u64,
 }
 
@@ -35,7 +35,7 @@ pub fn hours<'a>(sites: impl Iterator<Item = &'a Site>) -> Vec<Hour> {
         let sum = hours.entry(hour).or_insert(Hour { from, keys: 0, refused: 0, asked_bits: 0 });
         sum.keys += totals.keys;
         sum.refused += totals.refused;
-        sum.asked_bits += totals.bits + totals.unmet_bits;
+        sum.asked_bits += totals.asked_bits();
     }
     hours.into_values().collect()
 }
@@ -46,7 +46,7 @@ pub fn demands<'a>(sites: impl Iterator<Item = &'a Site>) -> Vec<Demand> {
         let seconds = site.up().into_iter().map(Span::length).sum::<Millis>().max(1000) as f64 / 1e3;
         let mut bits = BTreeMap::<_, BTreeMap<_, u64>>::new();
         for (pair, totals) in site.sheets().flat_map(|sheet| &sheet.totals) {
-            if let asked @ 1.. = totals.bits + totals.unmet_bits {
+            if let asked @ 1.. = totals.asked_bits() {
                 let grade = Grade { priority: pair.class, shielded: pair.shielded };
                 *bits.entry((&pair.sites, grade)).or_default().entry(pair).or_default() += asked;
             }

@@ -26,16 +26,21 @@ fn group(Group { name, used }: &Group) -> Vec<String> {
     [vec![name.to_string()], cells(*used)].concat()
 }
 
+fn with_unseen(row: Vec<String>, used: Use) -> Vec<String> {
+    [row, vec![used.totals.unseen.to_string()]].concat()
+}
+
 impl Report {
     pub(crate) fn tables(&self) -> [Table; 6] {
-        let sites = self
-            .sites
-            .iter()
-            .map(|it| [group(&it.group), vec![or_unknown(it.down_s), or_unknown(it.record_begins)]].concat());
-        let pairs = self
-            .pairs
-            .iter()
-            .map(|it| [vec![it.master.to_string(), it.slave.to_string()], cells(it.used)].concat());
+        let sites = self.sites.iter().map(|it| {
+            with_unseen(
+                [group(&it.group), vec![or_unknown(it.down_s), or_unknown(it.record_begins)]].concat(),
+                it.group.used,
+            )
+        });
+        let pairs = self.pairs.iter().map(|it| {
+            with_unseen([vec![it.master.to_string(), it.slave.to_string()], cells(it.used)].concat(), it.used)
+        });
         let episodes = self.episodes.iter().map(|it| {
             let links = Vec::from_iter(it.links.iter().flatten().map(|ends| ends.join(" to "))).join("; ");
             let (master, slave) = (it.master.to_string(), it.slave.to_string());
@@ -51,16 +56,17 @@ impl Report {
                 it.detail.clone(),
             ]
         });
+        let groups = |groups: &[Group]| groups.iter().map(|it| with_unseen(group(it), it.used)).collect();
         let table = |index: usize, columns: &[&[&'static str]], rows| Table {
             name: TABLES[index],
             columns: columns.concat(),
             rows,
         };
         [
-            table(0, &[&["class"], &USE], self.classes.iter().map(group).collect()),
-            table(1, &[&["site"], &USE, &["down_s", "record_begins"]], sites.collect()),
-            table(2, &[&["application"], &USE], self.applications.iter().map(group).collect()),
-            table(3, &[&["master", "slave"], &USE], pairs.collect()),
+            table(0, &[&["class"], &USE, &["unseen"]], groups(&self.classes)),
+            table(1, &[&["site"], &USE, &["down_s", "record_begins", "unseen"]], sites.collect()),
+            table(2, &[&["application"], &USE, &["unseen"]], groups(&self.applications)),
+            table(3, &[&["master", "slave"], &USE, &["unseen"]], pairs.collect()),
             table(
                 4,
                 &[&["from", "until", "master", "slave", "class", "caller", "calls", "reason", "links"]],

@@ -145,21 +145,31 @@ pub const HAND_OVER_WITHIN: Micros = SECOND;
 /// The most commits that a machine leaves outstanding.
 pub const COMMITS_IN_FLIGHT: usize = 8;
 
-/// A key that an application is being sent.
+/// A step in one key's life, for the history. It is taken once, whatever calls, runs and homes come after.
 #[derive(Debug)]
-pub struct Given {
+pub struct Count {
     /// The master and the slave.
     pub names: [AppName; 2],
-    pub is_slave: bool,
-    pub key_bits: u32,
-    /// If this answer is dropped, the same call gets the same key from whoever runs the node next.
-    pub has_token: bool,
+    pub of: Counted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Counted {
+    Issued {
+        key_bits: u32,
+    },
+    /// It has been put in a reply to its slave.
+    Collected,
+    /// That reply was dropped unsent, so the key waits again.
+    TakenBack,
+    /// It has ended, and its master never got it.
+    Unseen,
 }
 
 #[derive(Debug)]
 pub enum Output {
-    /// For the history. A retry that gets the same key brings no second one.
-    Given(Given),
+    /// It comes once that step is committed.
+    Count(Count),
     /// Send to any node, in order if possible. Drop it if that node's queue is full.
     Send {
         to: NodeId,

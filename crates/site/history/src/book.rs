@@ -31,7 +31,10 @@ impl Page {
         let mut packer = zstd::bulk::Compressor::new(1)?;
         packer.include_checksum(true)?;
         let mut rest = sheet.clone();
+        let unseen = rest.totals.iter().map(|(_, totals)| totals.unseen).enumerate();
+        let unseen = unseen.filter(|(_, keys)| *keys > 0).collect();
         let rows = Vec::from_iter(rest.totals.drain(..).map(to_row));
+        let rest = Rest { sheet: rest, unseen };
         let bytes = [postcard::to_stdvec(&rows)?, serde_json::to_vec(&rest)?].concat();
         Ok(Self { head, bytes: packer.compress(&bytes)? })
     }
@@ -41,21 +44,38 @@ impl Page {
 /// the sheet, and only that can gain fields.
 type TotalsRow = ([Name; 2], Priority, bool, [Name; 2], [u64; 5]);
 
+#[derive(Serialize, Deserialize)]
+struct Rest {
+    #[serde(flatten)]
+    sheet: Sheet,
+    /// By row.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unseen: Vec<(usize, u64)>,
+}
+
 fn to_row((pair, totals): (Pair, Totals)) -> TotalsRow {
     let Pair { master, slave, class, shielded, sites } = pair;
-    let Totals { keys, bits, collected, refused, unmet_bits } = totals;
+    let Totals { keys, bits, collected, refused, unmet_bits, .. } = totals;
     ([master, slave], class, shielded, sites, [keys, bits, collected, refused, unmet_bits])
 }
 
 fn from_row(row: TotalsRow) -> (Pair, Totals) {
     let ([master, slave], class, shielded, sites, [keys, bits, collected, refused, unmet_bits]) = row;
-    (Pair { master, slave, class, shielded, sites }, Totals { keys, bits, collected, refused, unmet_bits })
+    (
+        Pair { master, slave, class, shielded, sites },
+        Totals { keys, bits, collected, refused, unmet_bits, unseen: 0 },
+    )
 }
 
 fn unpack(bytes: &[u8]) -> Option<Sheet> {
     let bytes = zstd::decode_all(bytes).ok()?;
     let (rows, rest) = postcard::take_from_bytes::<Vec<TotalsRow>>(&bytes).ok()?;
-    Some(Sheet { totals: rows.into_iter().map(from_row).collect(), ..serde_json::from_slice(rest).ok()? })
+    let Rest { sheet, unseen } = serde_json::from_slice(rest).ok()?;
+    let mut totals = Vec::from_iter(rows.into_iter().map(from_row));
+    for (row, keys) in unseen {
+        totals.get_mut(row)?.1.unseen = keys;
+    }
+    Some(Sheet { totals, ..sheet })
 }
 
 pub struct Book {
@@ -241,8 +261,13 @@ mod tests {
             let [master, slave] = ["m", "s"].map(|side| format!("app-{n}-{side}").into());
             let sites = ["west".into(), format!("site-{}", n % 59).into()];
             let keys = 3500 + (n * 7919 + u64::from(hour) * 104_729) % 199;
-            let totals =
-                Totals { keys, bits: keys * 256, collected: keys, refused: version.into(), unmet_bits: 0 };
+            let totals = Totals {
+                keys,
+                bits: keys * 256,
+                collected: keys,
+                refused: version.into(),
+                ..Totals::default()
+            };
             (Pair { master, slave, class: Default::default(), shielded: false, sites }, totals)
         };
         let conditions = vec![(Condition::Serving, Span::at(Millis::from(hour) * HOUR + 5))];
@@ -266,6 +291,18 @@ mod tests {
             answer.runs.values().any(|run| run.sheet.jumps == [jump])
         });
         assert_eq!(found, [false, true, true, true]);
+    }
+
+    #[test]
+    fn a_page_keeps_its_unseen_keys_where_an_earlier_release_passes_over_them() {
+        let Page { head, bytes } = page(1, 1, 3);
+        let mut sheet = unpack(&bytes).unwrap();
+        sheet.totals[1].1.unseen = 7;
+        let bytes = Page::new(head, &sheet).unwrap().bytes;
+        assert_eq!(unpack(&bytes).as_ref(), Some(&sheet));
+        let bytes = zstd::decode_all(&bytes[..]).unwrap();
+        let (_, rest) = postcard::take_from_bytes::<Vec<TotalsRow>>(&bytes).unwrap();
+        assert_eq!(serde_json::from_slice::<Sheet>(rest).unwrap(), Sheet { totals: Vec::new(), ..sheet });
     }
 
     /// W900.

@@ -63,7 +63,7 @@ pub struct Pair {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
-    /// Issued to the master.
+    /// Issued to the master, each once.
     pub keys: u64,
     pub bits: u64,
     /// Keys that were handed to the slave.
@@ -73,6 +73,17 @@ pub struct Totals {
     /// An [estimate](Sheet::estimate_unmet) of those that a shortage kept from the master.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unmet_bits: u64,
+    /// Issued keys that have ended without reaching the master.
+    #[serde(default)]
+    pub unseen: u64,
+}
+
+impl Totals {
+    /// What the master wanted. It took no more for being refused and asking again.
+    pub fn asked_bits(&self) -> u64 {
+        let unseen_bits = self.unseen.min(self.keys) * self.bits.checked_div(self.keys).unwrap_or(0);
+        self.bits - unseen_bits + self.unmet_bits
+    }
 }
 
 impl std::ops::AddAssign for Totals {
@@ -82,6 +93,7 @@ impl std::ops::AddAssign for Totals {
         self.collected += other.collected;
         self.refused += other.refused;
         self.unmet_bits += other.unmet_bits;
+        self.unseen += other.unseen;
     }
 }
 

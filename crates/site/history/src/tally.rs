@@ -46,6 +46,8 @@ pub struct Tally {
     /// The sites that pairs had as the last hour ended.
     last_sites: HashMap<Names, [Name; 2]>,
     episodes: HashMap<Names, Vec<Latest>>,
+    /// Collections of a past row that have been taken back. The pair's next ones make up for them.
+    overcounted: HashMap<Names, u64>,
     /// What held at the last sample, and where this hour's sheet has it.
     holding: BTreeMap<Condition, Option<usize>>,
     sampled_at: Millis,
@@ -65,6 +67,7 @@ impl Tally {
             rows: HashMap::new(),
             last_sites: HashMap::new(),
             episodes: HashMap::new(),
+            overcounted: HashMap::new(),
             holding: BTreeMap::new(),
             sampled_at: now,
             clocks: None,
@@ -88,7 +91,10 @@ impl Tally {
         describe: impl FnOnce() -> Pair,
     ) {
         let Some(row) = self.row(now, names, describe) else { return };
+        let overcounted =
+            self.overcounted.get_mut(names).filter(|count| is_slave && **count > 0).map(|count| *count -= 1);
         self.sheet.totals[row].1 += match is_slave {
+            true if overcounted.is_some() => Totals::default(),
             true => Totals { collected: 1, ..Totals::default() },
             false => Totals { keys: 1, bits: bits.into(), ..Totals::default() },
         };
@@ -96,6 +102,21 @@ impl Tally {
         {
             (latest.is_served, latest.served_bits) = (true, latest.served_bits + u64::from(bits));
         }
+    }
+
+    /// A key that has counted as collected did not leave after all.
+    pub fn taken_back(&mut self, now: Millis, names: &Names, describe: impl FnOnce() -> Pair) {
+        let Some(row) = self.row(now, names, describe) else { return };
+        match &mut self.sheet.totals[row].1.collected {
+            0 => *self.overcounted.entry(names.clone()).or_default() += 1,
+            collected => *collected -= 1,
+        }
+    }
+
+    /// A key that has counted as issued will never reach its master.
+    pub fn unseen(&mut self, now: Millis, names: &Names, describe: impl FnOnce() -> Pair) {
+        let Some(row) = self.row(now, names, describe) else { return };
+        self.sheet.totals[row].1.unseen += 1;
     }
 
     /// The node's other machine counts that key, but it ends an episode here too.
@@ -324,8 +345,19 @@ mod tests {
         );
         assert_eq!(
             tally.sheets()[0].1.totals[0].1,
-            Totals { keys: 2, bits: 512, collected: 1, refused: 5, unmet_bits: 0 }
+            Totals { keys: 2, bits: 512, collected: 1, refused: 5, ..Totals::default() }
         );
+    }
+
+    #[test]
+    fn a_collection_that_is_taken_back_counts_once_even_as_the_hour_turns() {
+        for later in [2, HOUR] {
+            let mut tally = Tally::new("west".into(), 1, 0);
+            serve(&mut tally, 1, true);
+            tally.taken_back(later, &["alice".into(), "bob".into()], || pair("alice"));
+            (0..2).for_each(|_| serve(&mut tally, later, true));
+            assert_eq!(tally.sheets().iter().map(|(_, it)| it.totals[0].1.collected).sum::<u64>(), 2);
+        }
     }
 
     /// W730.

@@ -2,6 +2,7 @@
 
 mod awkward;
 mod catching_up;
+mod counts;
 mod drill;
 mod ending;
 mod enrolling;

@@ -9,8 +9,8 @@ use foldhash::HashMap;
 use keybraid_core::masks::Masks;
 use keybraid_core::wire::{Incarnation, MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{
-    Action, AuditEntry, Batch, COMMITS_IN_FLIGHT, Config, Event as MachineEvent, Input, MILLISECOND, Machine,
-    MachineId, Micros, Moves, NodeId, Now, Output, RecordKey, Role, Secret,
+    Action, AuditEntry, Batch, COMMITS_IN_FLIGHT, Config, Counted, Event as MachineEvent, Input, MILLISECOND,
+    Machine, MachineId, Micros, Moves, NodeId, Now, Output, RecordKey, Role, Secret,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -634,7 +634,12 @@ impl World {
         match output {
             Output::Send { .. } => self.misbehaved(node, "it sent to a node, and not to a machine".into()),
             Output::Commit(batch) => self.commit(process, batch),
-            Output::Given(key) => self.given[usize::from(key.is_slave)] += 1,
+            Output::Count(count) => match count.of {
+                Counted::Issued { .. } => self.given[0] += 1,
+                Counted::Collected => self.given[1] += 1,
+                Counted::TakenBack => self.given[1] = self.given[1].wrapping_sub(1),
+                Counted::Unseen => self.unseen += 1,
+            },
             Output::Draw { peer, sizes } => self.draw(process, peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.fetch(process, peer, device, block, &ids),
             Output::Reply(id, reply) => self.reply(process, id, reply),

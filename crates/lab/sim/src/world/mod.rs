@@ -136,6 +136,8 @@ pub struct World {
     notices: VecDeque<Notice>,
     /// The keys that histories would count for masters, and for slaves.
     pub given: [u64; 2],
+    /// Those of the first that have ended without reaching their masters.
+    pub unseen: u64,
     rng: ChaCha8Rng,
     hosts: Vec<Host>,
     /// The nodes that have a standby.
@@ -187,6 +189,7 @@ impl World {
             agenda: Agenda::new(),
             notices: VecDeque::new(),
             given: [0; 2],
+            unseen: 0,
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
             paired: Arc::new(network.node_ids().filter(|node| network.node(*node).standby).collect()),

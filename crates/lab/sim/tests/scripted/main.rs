@@ -4,6 +4,7 @@ mod areas;
 mod bad_lines;
 mod behind;
 mod copies;
+mod counts;
 mod crashes;
 mod deadlines;
 mod delivery;

@@ -442,13 +442,17 @@ impl Active {
         let Some(node) = self.node.take() else { return };
         let cleared = node.status().alarms.into_iter().map(|alarm| Action::Node(Output::Alarm(alarm, false)));
         parts.port.out.extend(cleared);
-        let (batch, unissued, ledger) = node.stop(self.is_in_step(parts));
+        let (batch, counts, unissued, ledger) = node.stop(self.is_in_step(parts));
         parts.disk.preload.discard(ledger);
         // A standby that lacks a commit must be sent no later one.
         if self.held.as_ref().is_some_and(|held| held.mark.is_none()) {
             self.standby = None;
         }
         self.write(parts, batch);
+        // A partner that has taken over unheard lacks the last commits, and counts those keys itself.
+        if self.is_alone() || self.standby.is_some() {
+            parts.port.out.extend(counts.into_iter().map(|count| Action::Node(Output::Count(count))));
+        }
         if let Some(Held { batch, .. }) = self.held.take() {
             parts.disk.write(Batch { writes: Vec::new(), ..batch });
         }
@@ -746,7 +750,6 @@ impl Active {
                 self.fence.send(parts, self.standby.as_mut(), is_alone, to, bytes)
             }
             Output::Commit(batch) => self.write(parts, batch),
-            Output::Given(key) if !key.has_token => self.fence.given.push(key),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
                 self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
             }

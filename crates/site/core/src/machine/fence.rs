@@ -3,27 +3,24 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::api::Action;
 use super::messages::{Call, Order};
 use super::parts::Parts;
 use super::standby::{FIRST_MARK, Mark, Standby};
 use crate::planted::{self, Bug};
 use crate::wire::Packet;
-use crate::{Denied, Given, KeyId, NodeId, Output, Progress, RequestId, Served};
+use crate::{Denied, KeyId, NodeId, Progress, RequestId, Served};
 
 /// The node sends again whatever is dropped beyond this.
 const MAX_HELD_FOR_PEER: usize = 256;
 /// The node knows the partner's calls by numbers from here up, which no driver reaches.
 const PARTNERS_CALLS: u64 = 1 << 63;
 
-type HeldReply = (Mark, RequestId, Result<Served, Denied>, Vec<Given>);
+type HeldReply = (Mark, RequestId, Result<Served, Denied>);
 type HeldPackets = VecDeque<(Mark, Vec<u8>)>;
 
 #[derive(Default)]
 pub(super) struct Fence {
     replies: VecDeque<HeldReply>,
-    /// The keys of the next reply, which count only if that leaves.
-    pub given: Vec<Given>,
     /// By peer, and by whether they are to or from a witness. No session waits behind those.
     packets: BTreeMap<NodeId, HeldPackets>,
     /// The partner's calls that the node has yet to answer: its number for each, and whether it collects.
@@ -76,7 +73,7 @@ impl Fence {
     ) {
         // A partner that takes a reply thereby confirms it.
         let mark = if id.0 < PARTNERS_CALLS { standby.map_or(FIRST_MARK, Standby::mark_reply) } else { 0 };
-        self.replies.push_back((mark, id, reply, std::mem::take(&mut self.given)));
+        self.replies.push_back((mark, id, reply));
     }
 
     /// A session outlasts this machine's turn, and a peer whose disk has been restored would
@@ -110,7 +107,7 @@ impl Fence {
             }
             !held.is_empty()
         });
-        while let Some((_, id, reply, given)) =
+        while let Some((_, id, reply)) =
             self.replies.pop_front_if(|(mark, ..)| *mark <= confirmed || planted::has(Bug::ReplyUnconfirmed))
         {
             let unsent = match id.0 {
@@ -128,10 +125,7 @@ impl Fence {
                     None => Call::unsent(&reply),
                 },
             };
-            match unsent {
-                Some(call) => self.for_node.push(call),
-                None => parts.port.out.extend(given.into_iter().map(|key| Action::Node(Output::Given(key)))),
-            }
+            self.for_node.extend(unsent);
         }
     }
 }

@@ -54,7 +54,7 @@ pub(super) fn look(
         }
         _ => return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket)))),
     };
-    stocks.common.ledger.on_seen(env, request);
+    stocks.common.ledger.on_seen(request);
     Step::Answer(answer.map(|served| stored.vouch_for(served)))
 }
 

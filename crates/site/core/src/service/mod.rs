@@ -140,7 +140,6 @@ impl Service {
     }
 
     fn look(&mut self, env: &mut Env, stocks: &mut Stocks, mut call: Call) {
-        let is_slave = matches!(&call.stage, Stage::Reply(reply) if !matches!(reply.to, Caller::Master(_)));
         let is_unordered = matches!(call.stage, Stage::Issue(..));
         let (step, timer) = env.with_timer(|env| match call.stage {
             Stage::Issue(order, commit) => {
@@ -163,7 +162,6 @@ impl Service {
             Step::Answer(Err(Denied::Refused(refusal))) => env.refuse(call.id, refusal),
             Step::Answer(answer) => {
                 let answer = answer.map(crate::journal::Stored::into_inner);
-                answer.iter().for_each(|served| env.uncounted.on_answer(served, is_slave, &mut env.out));
                 env.out.push(Output::Reply(call.id, answer))
             }
             Step::Ordered => {}

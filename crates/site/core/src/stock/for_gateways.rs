@@ -1,7 +1,6 @@
 //! What a gateway asks about the keys that it has exported, and those that it has taken as pads.
 
 use super::Stocks;
-use super::ledger::Ending;
 use crate::env::Env;
 use crate::{AppName, Glance, KeyId, UnfinishedKey};
 
@@ -35,7 +34,7 @@ impl Stocks {
                 && (key.id, &key.master, &key.slave, key.retry) == (*id, master, slave, None)
                 && !held.stored.stage.may_be_delivered()
             {
-                ledger.finish(env, stock, id.untagged(), Ending::Expired);
+                ledger.finish_unseen(env, stock, id.untagged());
                 env.journal.hurry();
             }
         }

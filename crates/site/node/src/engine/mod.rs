@@ -402,7 +402,7 @@ impl Engine {
                 }
                 self.disk.submit(Job::Commit(batch));
             }
-            Output::Given(key) => self.handle.history.note_given(key),
+            Output::Count(count) => self.handle.history.note_count(count),
             Output::Draw { peer, sizes } => self.devices.draw(peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => {

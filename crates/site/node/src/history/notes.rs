@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use keybraid_config::Loaded;
-use keybraid_core::{AppName, AuditEntry, AuditEvent, Given, KeyId, Moves, Refusal, Served};
+use keybraid_core::wire::AFTER_0_4;
+use keybraid_core::{AppName, AuditEntry, AuditEvent, Count, Counted, KeyId, Moves, Refusal, Served};
 use keybraid_history::{Millis, Pair, Tally};
 
 /// Several seconds of the most that a machine can answer. The list is emptied once a second.
@@ -19,7 +20,7 @@ pub struct Notes {
     exported: Arc<Mutex<Exported>>,
 }
 
-/// The first key of each call that has lately crossed a gateway under a token, and when it was last sent.
+/// Until `finalise`: the first key of each call that has lately crossed a gateway under a token, and when it was last sent.
 #[derive(Default)]
 struct Exported {
     sent: HashMap<KeyId, Instant>,
@@ -61,9 +62,9 @@ struct Note {
 }
 
 enum Outcome {
-    Served {
-        bits: u32,
-    },
+    Counted(Counted),
+    /// A call with no token has taken a key for a foreign slave, and been refused.
+    Unexported,
     /// A master has been sent a key that a peer has taken for its slave.
     Exported {
         bits: u32,
@@ -75,11 +76,20 @@ enum Outcome {
 
 impl Notes {
     /// By the machine that runs the node, so that a call that is sent to both counts once.
-    pub fn note_given(&self, Given { names, is_slave, key_bits: bits, .. }: Given) {
-        self.waiting().add(Note { at: unix_ms(), names, is_slave, outcome: Outcome::Served { bits } });
+    pub fn note_count(&self, Count { names, of }: Count) {
+        self.waiting().add(Note { at: unix_ms(), names, is_slave: false, outcome: Outcome::Counted(of) });
     }
 
-    /// By the machine that answers the call. With a token, these may be keys that it has sent before.
+    /// By the machine that had the call. To the core, these keys are finished once the gateway has taken them.
+    pub fn note_unexported(&self, names: &[AppName; 2], keys: usize) {
+        let (mut waiting, at) = (self.waiting(), unix_ms());
+        for _ in 0..keys {
+            waiting.add(Note { at, names: names.clone(), is_slave: false, outcome: Outcome::Unexported });
+        }
+    }
+
+    /// Until `finalise`, the machine that answers the call counts a foreign slave's keys, as its partner of release 0.4.0
+    /// expects. With a token, these may be keys that it has sent before.
     pub fn note_exported(&self, names: &[AppName; 2], served: &Served, has_token: bool) {
         let mut exported = self.exported.lock().expect("no holder panics");
         if has_token && served.keys.first().is_some_and(|(id, _)| !exported.is_new(*id)) {
@@ -126,17 +136,23 @@ impl Notes {
             (std::mem::take(&mut *waiting), unix_ms())
         };
         tally.leave_out(left_out);
-        let moves = self.moves();
+        let (moves, is_finalised) = (self.moves(), config.formats.allows(AFTER_0_4));
         for Note { at, names, is_slave, outcome } in notes {
             let describe = || describe(config, &moves, &names);
             match outcome {
-                // A gateway may yet refuse the call.
-                Outcome::Served { .. }
-                    if config.directory.find(&names[1]).is_some_and(|it| it.is_foreign) => {}
+                Outcome::Counted(of)
+                    if (!is_finalised || of == Counted::Unseen)
+                        && config.directory.find(&names[1]).is_some_and(|it| it.is_foreign) => {}
+                Outcome::Unexported if !is_finalised => {}
                 Outcome::Exported { bits } => [false, true]
                     .into_iter()
                     .for_each(|is_slave| tally.served(at, &names, is_slave, bits, describe)),
-                Outcome::Served { bits } => tally.served(at, &names, is_slave, bits, describe),
+                Outcome::Counted(Counted::Issued { key_bits }) => {
+                    tally.served(at, &names, false, key_bits, describe)
+                }
+                Outcome::Counted(Counted::Collected) => tally.served(at, &names, true, 0, describe),
+                Outcome::Counted(Counted::TakenBack) => tally.taken_back(at, &names, describe),
+                Outcome::Counted(Counted::Unseen) | Outcome::Unexported => tally.unseen(at, &names, describe),
                 Outcome::PartnerServed => tally.partner_served(&names, is_slave),
                 // A caller can make up any number of peers, so only enrolled ones count.
                 Outcome::Refused(reason) => {

@@ -89,6 +89,11 @@ impl KeyService {
             // Otherwise a refusal would erase the keys, and the retry would begin again with others.
             receipt.iter_mut().filter(|_| retry.is_some()).for_each(Receipt::written);
             let mut receipt = receipt.take();
+            let count = served.keys.len();
+            let reject = |failure| {
+                self.engine.history.note_unexported(&asker.pair, if retry.is_some() { 0 } else { count });
+                reject(failure)
+            };
             // The core may have served the call on later terms, and no ready key is good for those.
             if self.route(route.pair.clone()).ok().map(|now| now.terms) != Some(route.terms) {
                 return Err(reject(UNSURE));
@@ -109,7 +114,9 @@ impl KeyService {
             };
             let keys = gateway.export(&route, order).await.map_err(reject)?;
             served.keys = keys.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
-            self.engine.history.note_exported(&asker.pair, &served, retry.is_some());
+            if !self.is_finalised() {
+                self.engine.history.note_exported(&asker.pair, &served, retry.is_some());
+            }
         }
         self.refused.note_service(&asker);
         // Both gateways have seen all of it.

@@ -6,8 +6,8 @@ use super::{Stage, TagKey};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::wire::{Issued, Shares, StockId, Wrap};
 use crate::{
-    AppName, AuditEntry, AuditEvent, CollectRequest, Given, KeyId, Micros, NodeId, Path, RetryToken, Revoked,
-    Secret, ShortFingerprint,
+    AppName, AuditEntry, AuditEvent, CollectRequest, Count, Counted, KeyId, Micros, NodeId, Path, RetryToken,
+    Revoked, Secret, ShortFingerprint,
 };
 
 /// A token belongs to the holders that the pair's names had when it was first used.
@@ -113,12 +113,8 @@ impl Issued {
         (self.master.clone(), self.slave.clone())
     }
 
-    pub(super) fn await_answer(&self, env: &mut Env, is_slave: bool, key_bytes: usize) {
-        let names = [self.master.clone(), self.slave.clone()];
-        env.uncounted.add(
-            self.id,
-            Given { names, is_slave, key_bits: 8 * key_bytes as u32, has_token: self.retry.is_some() },
-        );
+    pub(crate) fn count(&self, env: &mut Env, of: Counted) {
+        env.journal.count(Count { names: [self.master.clone(), self.slave.clone()], of });
     }
 
     /// It has ended with no word of a delivery. `heard` is the node that is known to have made none.
@@ -152,16 +148,6 @@ impl Issued {
                 || 2 * most_seen(paths) <= key_bytes as u32)
         {
             env.counters.spread_keys += 1;
-        }
-        // A new run or a new home enters a key again for a retry.
-        let is_uncounted = match event {
-            AuditEvent::Issued if stored.issued.is_some() => stored.promise == Promise::Unseen,
-            AuditEvent::Issued => self.id.origin().is_none_or(|(source, _)| source == env.me()),
-            AuditEvent::Delivered => !stored.stage.is_handed_over(),
-            _ => false,
-        };
-        if is_uncounted {
-            self.await_answer(env, event == AuditEvent::Delivered, key_bytes);
         }
         env.journal.audit(AuditEntry {
             unix_ms: env.unix_ms,

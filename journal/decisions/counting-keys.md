@@ -1,0 +1,17 @@
+# When a key counts in the history
+
+**Problem.** `report` counted keys as the node answered with them. An answer is not stored, so each run, home and gateway had to guess whether an earlier one had counted. That gave [W725](../bugs/W725.md), [W1210](../bugs/W1210.md), [W1212](../bugs/W1212.md), [W1264](../bugs/W1264.md), [W1321](../bugs/W1321.md) and [W1342](../bugs/W1342.md). In the simulator, 30 hand-overs with syncs of 40 ms gave 603 collections for 600.
+
+**Chosen.** Count the steps that the ledger stores once: a key's issue, and its first being put in a reply to its slave. The journal lets a count go when that commit is durable, or as the run ends if the partner is still in session. The same test gives 600.
+A reply that is dropped unsent takes the key's stage back, and so its count. Keys that end without reaching their master are counted apart, as `unseen`.
+The list of uncounted keys is gone, with the fence's part in it and the tests for a new run and a new home.
+
+| Other option, none of them built | Why not |
+|---|---|
+| Tell the core how each call across a gateway ended | The gateway has finished the key by then, and it is one more unstored word |
+| Count a collection when its reply has been written | That word is lost at a hand-over, which is W1321 the other way round |
+| Count as the commit is sent | A machine that is cut off counts keys that its successor counts again |
+| Count `expired` keys in place of `unseen` | It does not say what masters got, and misses a gateway's refusals |
+| Keep the whole old count until `finalise` | It keeps every special case. Only a foreign slave's keys were counted by one machine for the other, so only those keep it. |
+
+**What is left.** A takeover loses the counts of the commits under way. A new home or an empty disk may not know that a reply was sent, and counts that collection again. A refusal by a peer is known only outside the core, so `unseen` has it only for calls with no token.
