@@ -1,6 +1,6 @@
 # K726: while a slave's node is silent, the keys that it last gave out stay on the master's disk
 
-**Limit of the design.** If a slave's node is killed, the keys that he read in its last 1.4 s stay on the master's disk until it is back, or they expire. So do those that he reads while it is cut off.
+**Limit of the design.** If a slave's node is killed, the keys that he read in its last 1.4 s stay on the master's disk until it is back, or they expire. So do those that he reads while it is cut off. If it has forgotten a reading by the time it is back, that key stays on both disks until it expires ([T781](T781.md)).
 
 **Found by** a model testing storage.
 

@@ -1,6 +1,6 @@
 # L1200: a slave that drops a reply, and collects newer keys for a minute before it retries, loses that key
 
-**Limit of the design.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. Retry first.
+**Limit of the design.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. So does one that closes at once with its reply unread, with or without a token ([L1490](L1490.md)), and sooner past `quota_keys` such keys. After a late close, only the master's limit can take it ([K1481](K1481.md)). Retry first.
 
 **Found by** a model checking a record of clients against the promises.
 

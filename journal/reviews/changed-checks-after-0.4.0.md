@@ -1,0 +1,95 @@
+# The checks that changed after 0.4.0
+
+A model that wrote none of these changes read the diff from `e6b9ed0f` to `2716a603`: each check that was changed or deleted, and each changed page in `journal/bugs`.
+It only read them, except where a row says **mended**. For those it ran the tests that the row names, in virtual time, and nobody else has reviewed them. It ran no script and nothing on real processes, and did not read most of the new test files.
+
+"Decided" means that the rules for this release chose the looser behaviour beforehand.
+
+## The search's judge
+
+| Check | Verdict | Why |
+|---|---|---|
+| `refused-by-one-machine` (T560) | Looser, **mended** | No lasting hang can hide: it is asked again 200 ms later, when no attempt is in time, and each late reply is still a violation. But it also excused the *first* machine at exactly 200 ms, if the second had refused. A kill or pause in the next 200 ms then hid that. `the_second_machines_refusal_gives_the_first_no_more_time` now forbids it. A client of two machines may still wait 250 ms. |
+| `queued` behind a long turn (T560) | As strict | The daemon counts that time too. The reply is still held to 200 ms from the call. |
+| A copy that nobody has heard (T1351) | Looser, **mended** | It needs both ends' lost disks, past the fault budget, and [L78](../bugs/L78.md)'s proof covers it. But it also excused a 400 from that very copy, which the search's slaves do call. It no longer does. T1351's seed still passes, and no test stages that call. |
+| 30 s more for a recovered slave (T1354) | Looser, with ground | 93 s, where it was 63. The manual lets the minute start again if the old node is silent. The key must still go, and `KeepStrays` is planted. |
+| `can_store` (T1355) | Looser, with ground | It forgives only a rise of the lifetime that fell again within one pause or hung disk. No key is issued under such a rise. |
+| `ForgottenByBoth` and `Stranded` (T781) | Stricter | One is narrower, and the other is gone. |
+| T781's `open_bug` mark | Looser, no ground | It demanded that no seed with one bad machine use either excuse. By its page 47 of 300 still do, against 15 of 150 before. See below. |
+| `retry-after-lost-disks` (T782) | Stricter | Each case that it excuses was excused before. |
+| `one_lost_disk_excuses_no_new_keys_…` | Shows less than it seems | It has no wire, so nothing is ever excused there. The new unit test in `safety/answers.rs` is the real check. |
+| Masks, deposits and `Owners` on the wire; retries after a move; a moved slave's read keys | Stricter | |
+| Slaves that close | Looser, decided | Two in three unconfirmed calls now close. An unread close is never prompt in a slow seed, and never drawn under a small quota, because the key would be lost. |
+| P1265's seed | As strict | It may show the same late answer as before, and a scripted test must. |
+| S1352's seed | Showed nothing, **mended** | It was that bug's only test, and it passed with the fix taken out. `a_retry_that_can_get_no_pads_raises_no_storm` has under 300 packets a call with the fix, and about 2,900 without. |
+| The other pinned seeds | Unknown | The closes moved their courses too. L232, L233, L234, W561, W580 and S1060 name no other test, and were not tried without their fixes. |
+| The simulator's device | As strict | A draw of no bytes gives no key, as with the real client. |
+
+## Scripted and unit tests
+
+| Check | Verdict | Why |
+|---|---|---|
+| `one_that_no_retry_has_fetched_is_not` (K1002) | Looser, not decided | The plan was to refuse the retry. That [broke a promise](../decisions/late-marks.md), so a two-path key is now marked if its destination has restarted. That hides no loss and no missing mark. Three cases still forbid a false mark. |
+| K1002's other tests | Stricter | 16 cases, where there were 7. |
+| `moves/tokens.rs`, `keepers/deposits.rs` (W786) | Decided | Stricter on new keys for a retry. New tokens may now be refused for a lifetime. |
+| `delivery/blind.rs`, `moved.rs`, L21's test | Decided | No new SKIP caller is noted. Three races with the news of one are no longer staged, although 0.4.0's names spread until `finalise`. |
+| `trail.rs` (L1260) | Stricter | The earlier blackout still asserts that an entry was uncopied. |
+| Protocol 4 in `recorders.rs`, `estates.rs`, `mid_call.rs`, `slaves_token.rs` | Decided | The other halves keep their assertions. Nothing now stages a recovered site that has let its recorder go. |
+| `copies.rs` (L78), `guarantees.rs`, `quota.rs`, `frozen.rs`, `feigned_recovery.rs`, `slow_disks.rs` | Stricter | |
+| `https/tests/evidence.rs` | Decided | Each close still has one exact fate. The one test that forbade only `Read` now forbids `Closed` too. |
+| The store's `audit.rs`, the book's tests, `pools.rs`, the golden files | As strict or stricter | No golden bytes changed. |
+| The gateway's judge | Stricter | A mark no longer excuses a second pair. |
+| The gateway's world | Narrower | Every seed is finalised, so only a few stories try the rules that hold during an upgrade. |
+| `search/mixed.rs`, S1294's script, `runbooks.sh from-0.2.0` | Decided | They needed an older release beside this one. `repeats.rs` has P973's repeat after a restart. |
+
+## Real processes
+
+| Check | Verdict | Why |
+|---|---|---|
+| The interop scripts | Decided | They demand the same keys after a close and 400 after a reading, with no allowance for timing. They do not look for the mark, which `daemon/delivery.rs` does. |
+| The rig's `Caller` | Decided | It shows each reading, so its scripts no longer try a close. |
+| K948 on the layout that `--check` prints | As strict | No packet is allowed. |
+| K948 on the refused layout | Looser, no ground | 0.4.0 sent no packet to the wider peer when the narrower was removed. The script now excuses up to 4.5 s of them. The rules asked that a refusal leave no tunnel unguarded. The product must change before the script can. |
+| K490 | Looser, decided | The scenario that failed, `wg set` at both ends, was deleted and not fixed. Its successor tries only files. |
+| K960 | Looser, decided | Without kernel ESP the script removes the other connection, so its traffic check stages nothing. CI tries only `--check`. |
+| K1282 | Looser, decided | It runs the printed layout. Nothing runs the one that failed. |
+| S1110, K1285, `enclaves.rs` | Decided | They went with the cut. K1091's script now fails if there is one. |
+| `gateway/catching_up.rs` (W452) | Looser, decided | A true repeat gets 503 and not `relayed`, once its print is lost. |
+| `gateway/repeats.rs` (K664, L673) | As strict | The second pair never gets the key. |
+| `upgrade/waiting.rs` | Looser, no ground | `finalise --force` need only exit with 1 and print `south`, in any sentence. Not mended. |
+| `upgrade/*.rs` | Decided | They wait for the conversion, and now open 0.4.0's folders too. |
+| S1020, W1082, S1211 | Stage less | Their assertions stand, but their moves no longer lack a recorder. |
+| L648, L1100, W1300 | As strict | Deleted for Rust tests of the new rules. |
+| A58, A788, W763, W1292, K733, L936 | As strict or stricter | |
+| A192, S952, S1010, L1310, `deltas.rs`, `races.rs`, `trusted.rs`, `inward.rs`, `outward.rs`, `skip.rs`, `monitoring.rs` | As strict | Staged under the new rules, or with new words. |
+| P4, P410 (T780) | Stricter | Each must now show. Both do so by the clock, so either may fail CI on another host. |
+| T782's script | A mark only | It reads source, and runs nothing. |
+| `.ci`, `known_issues.py` | As strict | Every step is still run, and a limit still needs its test. `audit/` did not change. |
+| The drill's proxy, now a process (T1494) | As strict | The checker still gets each packet before the events that follow it. |
+
+## Closed, with a narrower case left
+
+None of these is in the list of known issues. Each should be, as open or as a limit.
+
+| Bug | What is left | List as |
+|---|---|---|
+| K948 | In a nested layout, which an agent still runs, a removed peer's packets go to the wider one for up to 2 s. **That is worse than 0.4.0.** | Open |
+| K1282 | In a nested layout, which an agent still runs, strongSwan may give a packet to the wider tunnel | Open |
+| K490 | `wg set` at both ends, or files that nobody has checked, still pass traffic under no key of the network's | Limit |
+| K960 | With ESP in user space, a connection that is loaded later carries the traffic until an agent looks. Only those looks guard a steered child. | Limit |
+| T781 | After one crash, a key that was just read can stay on **both** disks until it expires, although the node is back. K726's title has only a silent node. | Limit |
+| K1361 | The key stays if the master's node also dies before it has stored the reading | Limit, with K726 |
+| L1490, L1482 | A slave that closes at once with its reply unread loses the key after a minute of newer ones, or after `quota_keys` of them. It needs no token for that. | Limit, with L1200 |
+| K1481 | At the master's limit, a slave that had timed out can lose its key, which 0.4.0 kept. Below it, collected keys still stay for their lifetime. | Limit |
+| L78 | Besides L1700: a slave that asks before its batch is named, over 16 runs, a missed first bind, or a retired end. Each gets 400, and none has a test. | Open, with L1700 |
+| K1093 | `--force` can retire most keepers at once, and IDs go with the last gateway and its neighbours | Limit |
+| K1114 | Two operators who enrol one name at once can change its form | Open |
+| L936 | A lifetime that was raised by hand is unknown until a command has heard of it | Open |
+| W1262 | A clock that is put forward while its machine is stopped still reads as time down | Limit |
+| W1263 | A disk from after the last note hides up to 2 s of events, and `verify` passes | Limit |
+| K1002 | Some keys that took two paths are marked as single-path | Limit |
+| L21, L673 | A key that was marked or relayed before its slave's terms were narrowed is refused to that slave | Limit |
+| W1681 | With no cover before a death, its row can begin 30 s early | Limit |
+| T780 | S11's hung calls still show only by timing | Open, with S11 |
+
+K664, K1093, K1114, W790, W1263, K1481, K733, A791 and L78 are mended only from `finalise` on.
