@@ -10,4 +10,4 @@
 
 **What it does not change.** Below that limit such a key still waits for its lifetime, and its slave can fetch it again, marked. [Finishing it sooner](../decisions/lost-replies.md#a-close-is-no-evidence) would cost a slave that had timed out its key.
 
-**Test.** The last in `crates/lab/sim/tests/scripted/delivery/closes.rs`.
+**Test.** `a_slave_that_always_closes_late_…`, in `crates/lab/sim/tests/scripted/delivery/closes.rs`.

@@ -151,3 +151,21 @@ fn a_slave_that_always_closes_late_loses_only_the_oldest_keys_and_only_at_its_ma
         net.collect(&pair, &later[21]).unwrap();
     }
 }
+
+/// K1720.
+#[test]
+fn its_keys_also_make_room_for_the_masters_other_pairs() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 400, ..Limits::default() });
+    let closing = Pair::a_to_b().with(|request| (request.count, request.key_bytes) = (50, 16));
+    let other = closing.clone().with(|request| request.slave = "other".into());
+    let closed = Vec::from_iter((0..80).map(|_| {
+        net.wait(SECOND);
+        rekey_and_close(&mut net, &closing, LATE)
+    }));
+    for _ in 0..8 {
+        net.wait(2 * SECOND);
+        net.ask(&other).expect("a pair within its own quota was refused");
+    }
+    assert!(!is_on_a_disk(&mut net, &closed[7]));
+    net.collect(&closing, &closed[9]).unwrap();
+}

@@ -54,6 +54,8 @@ struct Pair {
 struct Master {
     keys: u32,
     by_slave: ByName<AppName, Pair>,
+    /// Every slave whose pair has abandoned keys to spare, among some that no longer have.
+    spare: BTreeSet<AppName>,
 }
 
 impl Pair {
@@ -63,6 +65,14 @@ impl Pair {
 
     fn held(&self) -> u32 {
         self.uncollected() + (self.unread.len() + self.abandoned.len()) as u32
+    }
+
+    /// Its oldest abandoned key, unless it has only a few batches of them.
+    fn give_up_oldest(&mut self) -> Option<KeyId> {
+        if self.abandoned.len() as u32 <= SQUEEZED_QUOTA {
+            return None;
+        }
+        std::iter::from_fn(|| self.abandoned_in_turn.pop_front()).find(|id| self.abandoned.remove(id))
     }
 
     fn has_room(&self, env: &Env, masters_keys: u32, count: u32) -> bool {
@@ -206,29 +216,33 @@ impl Pairs {
     }
 
     pub(super) fn on_abandoned(&mut self, issued: &Issued) {
-        if let Some(pair) = self.find(issued)
+        if let Some(Master { by_slave, spare, .. }) = self.0.get_mut(&issued.master)
+            && let Some(pair) = by_slave.get_mut(&issued.slave)
             && pair.unread.remove(&issued.id)
         {
             pair.abandoned.insert(issued.id);
             pair.abandoned_in_turn.push_back(issued.id);
+            if pair.abandoned.len() as u32 > SQUEEZED_QUOTA && !spare.contains(&issued.slave) {
+                spare.insert(issued.slave.clone());
+            }
         }
     }
 
-    /// The pair's abandoned keys that must end to keep its master within its bound. A few batches always stay.
+    /// The abandoned keys that must end to keep a master within its bound, the calling pair's first. A few batches of each
+    /// pair always stay.
     pub(super) fn take_crowded(&mut self, env: &Env, request: &IssueRequest) -> Vec<KeyId> {
         let (mut crowded, bound) =
             (Vec::new(), env.config.limits.quota_keys.saturating_mul(QUOTAS_PER_MASTER));
-        if let Some(Master { keys, by_slave }) = self.0.get_mut(&request.master).filter(|it| it.keys >= bound)
-            && let Some(pair) = by_slave.get_mut(&request.slave)
+        let Some(Master { keys, by_slave, spare }) = self.0.get_mut(&request.master) else { return crowded };
+        while *keys >= bound
+            && let Some(slave) = spare.get(&request.slave).or(spare.first()).cloned()
         {
-            while *keys >= bound
-                && pair.abandoned.len() as u32 > SQUEEZED_QUOTA
-                && let Some(oldest) = pair.abandoned_in_turn.pop_front()
-            {
-                if pair.abandoned.remove(&oldest) {
+            match by_slave.get_mut(&slave).and_then(Pair::give_up_oldest) {
+                Some(oldest) => {
                     *keys -= 1;
                     crowded.push(oldest);
                 }
+                None => _ = spare.remove(&slave),
             }
         }
         crowded
@@ -283,7 +297,7 @@ impl Pairs {
 
     /// With the count of its master's keys.
     fn find_with_total(&mut self, issued: &Issued) -> Option<(&mut u32, &mut Pair)> {
-        let Master { keys, by_slave } = self.0.get_mut(&issued.master)?;
+        let Master { keys, by_slave, .. } = self.0.get_mut(&issued.master)?;
         Some((keys, by_slave.get_mut(&issued.slave)?))
     }
 
