@@ -40,6 +40,8 @@ SMALL = Path(__file__).parents[3] / "examples/small.toml"
 OPENAPI = Path(__file__).parents[3] / "docs/openapi.yaml"
 HOMES = {"alice": "west", "bob": "east"}
 PATIENCE = 60.0
+# Keys that the slave's node already has are issued for this long after it falls silent (docs/threat-model.md).
+TRUSTED_SILENCE = 3.0
 
 
 def until(holds: Callable[[], object]) -> None:
@@ -212,9 +214,13 @@ class OnANetwork(unittest.TestCase):
 
         for machine in self.machines("bob"):
             self.pause(machine["pid"])
+        paused, alice, unasked = time.monotonic(), self.open(Client, "alice", deadline=2), []
         time.sleep(1)
         with self.assertRaises(Refused) as refused:
-            self.open(Client, "alice", deadline=2).new_key("bob")
+            while True:
+                began = time.monotonic()
+                unasked.append(alice.new_key("bob"))
+                self.assertLess(began - paused, TRUSTED_SILENCE)
         self.assertEqual((refused.exception.reason, refused.exception.is_temporary), ("peer_unreachable", True))
         with self.assertRaises(NoAnswer) as silence:
             self.open(Client, "bob", deadline=0.2).status("alice")
@@ -224,6 +230,10 @@ class OnANetwork(unittest.TestCase):
         self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
         self.assertRaises(KeyboardInterrupt, self.open(Client, "bob").status, "alice")
         self.assertLess(time.monotonic() - began, PATIENCE / 2)
+        for machine in self.machines("bob"):
+            os.kill(machine["pid"], signal.SIGCONT)
+        for key in unasked:
+            self.assertEqual(self.open(Client, "bob").collect_key("alice", key.id).bytes, key.bytes)
 
         files = {"ca": self.cluster["ca"], **{name: self.cluster["apps"]["bob"][name] for name in ("cert", "key")}}
         self.assertRaisesRegex(BadCredentials, "missing.pem", Client, "https://localhost:1", **files | {"ca": "missing.pem"})
