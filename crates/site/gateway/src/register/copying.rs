@@ -126,14 +126,14 @@ impl Gateway {
 
     async fn copy(&self, layout: &Layout, register: &Register) -> Result<(), Failure> {
         let (copies, basis) = (&self.state.registers.copies, self.basis(register).ok_or(Failure::UNSURE)?);
-        let has_new_nodes =
-            lock(&copies.made).get(&register.gateway).is_some_and(|it| it.nodes != basis.nodes);
+        let former = lock(&copies.made).get(&register.gateway).map(|it| it.nodes.clone());
+        let former = former.filter(|nodes| *nodes != basis.nodes);
         let (own, others): (Vec<_>, Vec<_>) = register.machines().partition(|it| it.is_this_one);
         let mut heard = Heard(own.into_iter().map(|it| (it.clone(), self.standing(register))).collect());
         let mut awaited = BTreeSet::from_iter(others.iter().map(|it| it.name.clone()));
         let pull = async |machine: &Machine| (machine.clone(), self.pull(layout, register, machine).await);
         let mut pulls = FuturesUnordered::from_iter(Vec::from_iter(others.into_iter().map(pull)));
-        while !has_copied_enough(&heard, register, has_new_nodes) {
+        while !has_copied_enough(&heard, register, former.as_deref()) {
             let Some((machine, outcome)) = pulls.next().await else {
                 lock(&copies.awaited).insert(register.gateway.clone(), awaited);
                 return Err(Failure::UNSURE);
@@ -182,14 +182,25 @@ impl Gateway {
 }
 
 /// A whole partner will do, and so will as many whole nodes as an intake hears. Failing those, as after a blackout, it
-/// takes one node more, since one disk may be bad. After a change of the nodes it takes all, since fewer have each ID.
-fn has_copied_enough(heard: &Heard, register: &Register, has_new_nodes: bool) -> bool {
+/// takes one node more, since one disk may be bad. The gateway's must be among them, since all others may be new.
+///
+/// If the copy was made among other nodes, the `former`, fewer have each ID. It then takes all, or else half of the former
+/// and each of the gateway's machines. So it need not wait for a new node that has yet to be installed.
+fn has_copied_enough(heard: &Heard, register: &Register, former: Option<&[String]>) -> bool {
     let is_own = |node: &&Vec<Machine>| node.iter().any(|it| it.is_this_one);
-    let is_covered =
-        |node: &&Vec<Machine>| node.iter().all(|it| heard.has(it)) || heard.counts(node, |it| it.is_intact);
+    let has_all = |node: &[Machine]| node.iter().all(|it| heard.has(it));
+    let is_intact = |node: &[Machine]| heard.counts(node, |it| it.is_intact);
+    let is_covered = |node: &[Machine]| has_all(node) || is_intact(node);
     let (nodes, all) = (|| register.nodes.values(), register.nodes.len());
+    let (covered, gateway) = (nodes().filter(|it| is_covered(it)).count(), register.gateways_machines());
     nodes().filter(is_own).any(|node| heard.counts(node, |it| it.is_whole))
         || heard.count(register, |it| it.is_whole) >= register.to_hear()
-        || nodes().filter(is_covered).count()
-            >= if has_new_nodes { all } else { all.min(register.to_hear() + 1) }
+        || covered == all
+        || match former {
+            None => covered > register.to_hear() && is_covered(gateway),
+            Some(former) => {
+                let stayed = former.iter().filter_map(|name| register.nodes.get(name));
+                stayed.filter(|it| is_intact(it)).count() >= former.len().div_ceil(2) && has_all(gateway)
+            }
+        }
 }
