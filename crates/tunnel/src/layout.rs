@@ -1,7 +1,8 @@
 //! Tunnels of one device whose subnets nest. The firewall cannot tell which of them takes a packet, so `--check`
 //! refuses them. An agent must start all the same, and keeps them apart as well as it can.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use ipnet::IpNet;
@@ -54,6 +55,28 @@ fn nested(inner: &[IpNet], outer: &[IpNet]) -> Vec<IpNet> {
 fn around(subnets: &[IpNet], holes: impl Iterator<Item = IpNet>) -> Vec<IpNet> {
     let holes = Vec::from_iter(holes);
     subnets.iter().flat_map(|it| without(*it, &nested(&holes, &[*it]))).collect()
+}
+
+/// The packets of `flow` that none of the `others` has.
+fn left_out(flow: &Flow, others: &[Flow]) -> Vec<Flow> {
+    let less = |subnets: &[IpNet], holes: &[IpNet]| {
+        Vec::from_iter(subnets.iter().flat_map(|it| without(*it, holes)))
+    };
+    let cut = |part: Flow, other: &Flow| {
+        if !part.meets(other) {
+            return vec![part];
+        }
+        let near = less(&part.near, &other.near);
+        let common = Flow { near: less(&part.near, &near), far: less(&part.far, &other.far), ..part.clone() };
+        vec![Flow { near, ..part }, common]
+    };
+    // A source and a destination of different families make no packet.
+    let has_packets = |it: &Flow| {
+        it.near.iter().any(|near| it.far.iter().any(|far| near.addr().is_ipv4() == far.addr().is_ipv4()))
+    };
+    others.iter().fold(vec![flow.clone()], |parts, other| {
+        parts.into_iter().flat_map(|part| cut(part, other)).filter(has_packets).collect()
+    })
 }
 
 pub(crate) struct Layout {
@@ -109,25 +132,31 @@ impl Layout {
 
     /// What is wrong with each wider tunnel, and what to use instead.
     pub fn refusals(&self) -> Vec<String> {
-        let changed = self.lanes.iter().zip(self.disjoint()).filter(|(lane, safe)| lane.flow != safe.flow);
-        changed.map(|(lane, safe)| self.refusal(lane, &safe.flow)).collect()
+        let (safe, mut refusals) = (self.disjoint(), Vec::new());
+        let mut guarded =
+            Vec::from_iter(safe.iter().filter(|it| it.gate == Gate::Ipsec).map(|it| it.flow.clone()));
+        let mut changed = Vec::from_iter(self.lanes.iter().zip(&safe).filter(|(a, b)| a.flow != b.flow));
+        // Packets that no child would have go to the tunnel that named their destination most closely.
+        changed.sort_by_key(|(lane, _)| Reverse(lane.flow.far.iter().map(IpNet::prefix_len).max()));
+        for (lane, safe) in changed {
+            let rest = if lane.gate == Gate::Ipsec { left_out(&lane.flow, &guarded) } else { Vec::new() };
+            refusals.push(self.refusal(lane, &safe.flow, &rest));
+            guarded.extend(rest);
+        }
+        refusals
     }
 
-    fn refusal(&self, lane: &Lane, Flow { child, near, far, .. }: &Flow) -> String {
-        let mut rivals = BTreeMap::<_, String>::new();
-        for other in self.lanes.iter().filter(|other| lane.meets(other)) {
-            let (name, inner) = (format!("{:?}", other.tunnel), lane.encloses(other));
-            let senders = Vec::from_iter(lane.flow.near.iter().flat_map(|it| without(*it, &other.flow.near)));
-            let advice = rivals.entry(name.clone()).or_default();
-            if !lane.mirrors(other) && !inner.is_empty() && !senders.is_empty() {
-                *advice += &format!(
-                    ". If the senders that {name} leaves out need its subnets, add a child with local_ts = {} and \
-                     remote_ts = {}, and its mirror at the other end",
-                    listed(&senders),
-                    listed(&inner)
-                );
-            }
-        }
+    fn refusal(&self, lane: &Lane, Flow { child, near, far, .. }: &Flow, rest: &[Flow]) -> String {
+        let rivals = self.lanes.iter().filter(|other| lane.meets(other));
+        let names = Vec::from_iter(BTreeSet::from_iter(rivals.map(|other| format!("{:?}", other.tunnel))));
+        let advice = String::from_iter(rest.iter().map(|Flow { near, far, .. }| {
+            format!(
+                ". Add a child with local_ts = {} and remote_ts = {}, and its mirror at the other end, or those \
+                 packets will leave in clear",
+                listed(near),
+                listed(far)
+            )
+        }));
         let remedy = match &lane.gate {
             Gate::WireGuard(_) if far.is_empty() => "Give it another interface".into(),
             Gate::WireGuard(_) => format!(
@@ -143,7 +172,6 @@ impl Layout {
                 )
             }
         };
-        let (names, advice): (Vec<_>, String) = rivals.into_iter().unzip();
         format!(
             "tunnel {:?} can match the same packets as {}. {remedy}{advice}",
             lane.tunnel,
@@ -198,7 +226,7 @@ mod tests {
         assert_eq!(
             beside_office("10.1.0.0/17", "10.2.0.0/18"),
             [
-                r#"tunnel "office" can match the same packets as "plant". In its child "net", use local_ts = ["10.1.0.0/16"] and remote_ts = ["10.2.64.0/18", "10.2.128.0/17"]. If the senders that "plant" leaves out need its subnets, add a child with local_ts = ["10.1.128.0/17"] and remote_ts = ["10.2.0.0/18"], and its mirror at the other end"#
+                r#"tunnel "office" can match the same packets as "plant". In its child "net", use local_ts = ["10.1.0.0/16"] and remote_ts = ["10.2.64.0/18", "10.2.128.0/17"]. Add a child with local_ts = ["10.1.128.0/17"] and remote_ts = ["10.2.0.0/18"], and its mirror at the other end, or those packets will leave in clear"#
             ]
         );
     }
