@@ -29,11 +29,12 @@ impl Departure {
             let names = app.moved_from.iter().map(|stay| &stay.node).chain([&app.node]).chain(&app.recovery);
             Vec::from_iter(names.filter_map(|name| self.former.node_id(name).ok()))
         };
-        let is_behind_it =
-            |app: &&Application| app.behind.is_some() && nodes_of(app).contains(&self.machine.node);
+        let is_behind_it = |app: &&Application| {
+            (app.behind.is_some() || app.was_foreign) && nodes_of(app).contains(&self.machine.node)
+        };
         let foreign = Vec::from_iter(deployment.applications.iter().filter(is_behind_it));
-        let partners = BTreeSet::from_iter(foreign.iter().flat_map(|app| app.peers.iter().flatten()));
-        let partners = deployment.applications.iter().filter(|app| partners.contains(&app.name));
+        // The directory forgets pairs, so any application may have had keys with those.
+        let partners = deployment.applications.iter().filter(|_| !foreign.is_empty());
         let holders: BTreeSet<NodeId> = partners.flat_map(nodes_of).collect();
         let holders = deployment.map.machines().filter(|it| holders.contains(&it.node));
         let holders = holders.filter(|it| self.former.map.machines().any(|former| former == *it));
@@ -62,6 +63,7 @@ impl Departure {
         }
         let is_its_own = |peer: &&String| {
             machine == self.machine
+                || foreign.iter().any(|app| app.was_foreign)
                 || foreign.iter().flat_map(|app| &app.behind).any(|it| normal_name(it) == normal_name(peer))
         };
         let deadline = Instant::now() + PATIENCE;
