@@ -275,3 +275,20 @@ fn a_key_that_has_crossed_leaves_the_disks_although_its_gateway_forgets_reading_
         assert_eq!(is_stored(&mut net), [false; 2], "the key is still stored");
     }
 }
+
+/// K1521. Only a key's source names it to its slave's next home, and this one holds no key as it starts.
+#[test]
+fn a_slave_that_has_moved_moves_on_from_a_key_whose_source_then_loses_its_disk() {
+    for home in [A, R1] {
+        let (mut net, pair, mut mover) = (Net::warm(), Pair::a_to_b(), Default::default());
+        let keys = net.ask(&pair).unwrap();
+        read_under_token(&mut net, &pair, &keys);
+        net.wait(3 * SECOND);
+        crate::moves::relocate(&mut net, &mut mover, "slave-0", B, home);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        read_on(&mut net, &Pair::new(0, A, home), &[90]);
+        let is_stored = EVERY_NODE.iter().any(|node| net.disk_holds(*node, keys.keys[0].1.expose()));
+        assert!(!is_stored, "the key is still stored");
+    }
+}
