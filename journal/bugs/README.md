@@ -92,6 +92,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1363](K1363.md): a standby takes a used pad for a ready key
 - [K1481](K1481.md): keys that Apache HttpClient collects are never finished
 - [K1520](K1520.md): a key that a slave read while he was away is not finished once he is back
+- [K1521](K1521.md): a moved slave's read keys stayed stored if their source then lost its disk
+- [K1720](K1720.md): one slave's late closes bring `quota` to its master's other pairs (K1481's remainder)
+- [K1741](K1741.md): three new links give an ID to a second pair
+- [K1744](K1744.md): the subnets that `tunnel --check` prints let traffic leave in clear
 
 ## Saved data is lost
 
@@ -268,7 +272,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1491](L1491.md): an idle node empties a device, and discards the key
 - [L1493](L1493.md): `Owners` leaves before its commit, and a revocation erases another pair's key
 - [L1500](L1500.md): a site lets a former recovery node erase its masks before it has stored that
+- [L1541](L1541.md) (**open**): a node that cannot wait for a recorder loses its last audit entries with its disk
 - [L1700](L1700.md) (**open**): after a restore of every node, a stray copy that takes a dead machine's place loses the keys that only it had
+- [L1747](L1747.md) (**open**): a link loses its reserve, uncounted, when its witnesses come back
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -376,6 +382,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1291](A1291.md): a gateway is retired before it knows that it owes voids
 - [A1484](A1484.md): a bundle that is one change behind undoes `revoke-cert`, once all nodes restart
 - [A1580](A1580.md): a `pkcs11:` URI was read as a path, and printed with its PIN
+- [A1746](A1746.md): a stopped gateway retires with voids owed, after a `restrict`
 
 ## Wrong answers
 
@@ -578,7 +585,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1215](W1215.md): an export that resumes in a new file is called a forgery
 - [W1262](W1262.md): a clock that is put right after a machine's first start counts as time down
 - [W1263](W1263.md): an old disk goes unnoticed if its partner never saw the entries that it lacks
-- [W1264](W1264.md) (**open**): `report` can still miscount a retry across a gateway or a move
+- [W1264](W1264.md): `report` can still miscount a retry across a gateway or a move
 - [W1292](W1292.md): the warning of voids outlives a retired gateway that saw them through
 - [W1300](W1300.md): after a collector is killed, its files are refused unless they are joined
 - [W1321](W1321.md): a slow hand-over makes `report` count collections twice
@@ -588,6 +595,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1600](W1600.md): a gateway drops optional extensions
 - [W1680](W1680.md): `plan --dir` calls one busy pair "674 pairs"
 - [W1681](W1681.md): a machine's death has no row in the history, and 8 s without cover read as 2
+- [W1721](W1721.md) (**open**): after a takeover, `audit verify` can say that an ID went to two pairs when only one got it
 
 ## Replies that are lost
 
@@ -785,6 +793,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1483](S1483.md): `set-balancer` after `add-ca` cut off a site's applications
 - [S1501](S1501.md): an heir believes a deed of a key that it has ready, and stops
 - [S1540](S1540.md): a slave's repeat is refused for good while its node's recorder is far away
+- [S1740](S1740.md): a gateway's new link stops every peer's keys
+- [S1742](S1742.md) (**open**): a new gateway stops every peer's keys until its keepers have run
+- [S1743](S1743.md) (**open**): a restart stops every peer's keys while a gateway's neighbour is dead
+- [S1745](S1745.md) (**open**): for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
 
 ## Not served in 200 ms, or not refused at once
 
