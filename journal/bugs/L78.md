@@ -1,6 +1,6 @@
 # L78: after a restore of every node, a key that only a stray copy of a standby had was not found
 
-**Found by** the fault search, in seed 3299424886232. It has been shown only in virtual time.
+**Found by** the fault search, in seed 3299424886232.
 
 **How it showed.** A standby's disk was full, so a second copy of it followed the active machine instead. A key was acknowledged. Then every machine but that copy, voters too, went back to a disk from before the key.
 The two restored machines paired up and served, and the slave got 400.
@@ -64,7 +64,7 @@ A destination's copy cannot tell which keys were issued, so all that it had in t
 - The slave asks before its key's batch has been named to its node. That is a quarter of a second for each 512 keys.
 - Either end has had more than 16 runs that bound keys in that stock since, or has missed the first bind after the restore, or is retired.
 
-**Tests.** `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, for cuts of up to 10 minutes, and `crates/lab/sim/tests/scripted/copies/leftovers.rs`. None runs on real processes.
+**Tests.** `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, for cuts of up to 10 minutes, and `crates/lab/sim/tests/scripted/copies/leftovers.rs`. `bugs/cases/l78_keys_of_a_stopped_copy.py` runs on real processes.
 
 | 300 seeds from | Failed before | Failed after | Keys before | Keys after |
 |---|---|---|---|---|
@@ -78,3 +78,29 @@ Those seeds hardly ever leave a stopped copy with such a key, so they show only 
 A model that did not write the proof found it sound **for today's IDs**, and agrees that it does not cover a slave that asks later.
 Step 3 assumes that an ID shows nothing of its issue, which holds since its tag key went with the restore. An ID with a tag under a lasting secret would reveal the second history, and could get `catching_up`.
 No design can deliver the key during the cut.
+
+## Independent test
+
+A model that did not write the fix tried to break it. No key came back that a surviving disk knew to be finished, none went to a revoked or another pair or unmarked, and no healthy node stopped.
+
+| In virtual time, in `crates/lab/sim/tests/scripted/copies/many_leftovers.rs` | Result |
+|---|---|
+| A stopped copy at each end | Lost the key: [L1701](L1701.md), fixed |
+| 576 revoked keys before another pair's | Lost that key: [L1702](L1702.md), fixed |
+| 2,560 keys of 40 pairs, with the copy at either end | All came back, and another pair's rekeys stayed on time |
+| Keys within the node and to four peers, interleaved | Each came back once |
+| A revocation during the cut | Neither the pair nor its name's next holder got the key |
+| A slave that moved during the cut | It got the key at its new node |
+| A copy that holds a finished key, and one end alone restored or emptied | The key stayed finished |
+| A cut that outlasts the key's lifetime | **The key comes back**, for a whole new lifetime, as after a restart. It then expires and stays away. |
+
+| On real processes, before those two fixes | Result |
+|---|---|
+| Both directions and within a site, with a standby, tokens, recovery sites and a revocation | Each key came back once and marked, and the revoked one did not |
+| The same pairs and a revocation under approvals, once | They came back marked, and the revoked one did not |
+| From 0.4.0 to this release, back and forth again, once | No key was lost or came twice, and IDs rose |
+| The restore before `finalise`, once | 400, and still after it: [L1703](L1703.md), open |
+| A gateway, restored with the rest, once | Keys that had been read stayed finished. An imported key that was waiting got 400, presumably since the gateway's book had gone back. |
+
+**Not tried.** Two copies of one node, a move of the master, a copy from an old backup, retries under a lost token, and clocks that have gone back.
+The cost was not timed. By reading, a healthy node adds one small write for each run and stock to a commit that it makes anyway, and compares each bound key with one range.

@@ -6,7 +6,7 @@ Each proof offers two histories that look alike and need different answers. So f
 
 | Bug | Verdict | It rests on |
 |---|---|---|
-| [L78](../bugs/L78.md) | **Holds only while the copy is unheard.** It does not cover its own test. | A network comes back from a blackout by itself |
+| [L78](../bugs/L78.md) | **Holds only while the copy is unheard.** A slave that asks later now gets its key. | A network comes back from a blackout by itself |
 | [C17](../bugs/C17.md) | Holds | A key that was plainly read is not served again |
 | [L21](../bugs/L21.md) | Holds | By default, a pair with one path gets marked keys |
 | [L15](../bugs/L15.md), a copy at each end | Holds for the order of IDs | A running pair that is cut off from its witnesses serves on, and no clock is trusted |
@@ -22,8 +22,8 @@ Two steps do not follow.
   An ID's bytes never change, so the node could take the key from the copy and serve it, marked as a possible repeat. Counting that copy as a lost disk is a choice.
 - **That the denial is final.** Only the second history has a master that was given that ID. The node cannot verify it, since each bind has its own tag key, so it looks like an invented one. The 400 is forced only because invented IDs must get 400.
 
-The choice is reasonable. The case has many bad machines, so it is past the fault budget, and a fix would merge two histories of a ledger. But it is unfixed, not impossible.
-To match the proof, the test would keep the copy cut off until the slave has its answer. Otherwise the known issue should not say "No node can tell".
+The case has many bad machines, so it is past the fault budget, and giving the key up was a reasonable choice. But it was a choice, and the bug has [since been fixed](../bugs/L78.md#once-the-copy-is-heard-again): a stopped copy offers its keys to its partner.
+A separate test keeps the copy cut off until the slave has its answer, as the proof does. [L1700](../bugs/L1700.md) and [L1703](../bugs/L1703.md) remain.
 
 ## C17
 

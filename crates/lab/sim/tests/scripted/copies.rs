@@ -1,6 +1,7 @@
 //! Two processes run as one node.
 
 mod leftovers;
+mod many_leftovers;
 
 use keybraid_core::view::register::Verb;
 use keybraid_core::wire::{MachineMessage, Message, Packet, PoolMessage, Seat};

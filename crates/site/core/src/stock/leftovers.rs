@@ -45,10 +45,15 @@ impl Stocks {
             let stored = journal::decode::<StoredKey>(record.expose()).filter(|it| it.key.is_some());
             let Some(stored) = stored else { break };
             let Some(has_ended) = ledger.has_leftover_ended(env, (stock, untagged), &stored) else { break };
-            if has_ended || !ledger.make_room(env, serials, (stock, untagged)) {
+            let has_room = ledger.make_room(env, serials, (stock, untagged));
+            if has_ended || !has_room {
                 // Lower keys that are yet to be entered need their range.
                 if offered.is_empty() {
                     ledger.account(stock).unskip(env, stock, untagged);
+                    // Everything above the highest ID counts as skipped, so the copy would send it again.
+                    if has_room {
+                        ledger.on_entered_below(env, stock, untagged.serial() + 1);
+                    }
                 }
             } else if is_within {
                 ledger.enter_leftover(env, stock, untagged, stored);
@@ -63,10 +68,17 @@ impl Stocks {
     }
 }
 
-/// At the end that has no such copy.
-pub(super) fn on_found(env: &mut Env, common: &mut Common, shared: &mut Shared, mut ids: Vec<KeyId>) {
+/// At the other end. If both have named a key at once, only the destination awaits it.
+pub(super) fn on_found(
+    env: &mut Env,
+    common: &mut Common,
+    shared: &mut Shared,
+    restoring: &Restoring,
+    mut ids: Vec<KeyId>,
+) {
     let Common { ledger, serials, .. } = common;
     ids.truncate(LEFTOVERS_AT_ONCE);
+    ids.retain(|untagged| shared.id.source != env.me() || !restoring.offered.contains_key(untagged));
     ids.retain(|&untagged| {
         let has_room =
             ledger.has_room_to_await(shared.id) && ledger.make_room(env, serials, (shared.id, untagged));

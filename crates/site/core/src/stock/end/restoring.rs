@@ -18,7 +18,7 @@ impl End {
                     self.ledger_sync.restoring.forward(id, takes_one_path)
                 }
             }
-            Found(ids) => leftovers::on_found(env, common, shared, ids),
+            Found(ids) => leftovers::on_found(env, common, shared, &self.ledger_sync.restoring, ids),
             Awaited(ids) => {
                 leftovers::on_awaited(env, common, &mut self.ledger_sync.restoring, shared.id, &ids)
             }
