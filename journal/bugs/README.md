@@ -274,6 +274,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1500](L1500.md): a site lets a former recovery node erase its masks before it has stored that
 - [L1541](L1541.md) (**open**): a node that cannot wait for a recorder loses its last audit entries with its disk
 - [L1700](L1700.md) (**open**): after a restore of every node, a stray copy that takes a dead machine's place loses the keys that only it had
+- [L1701](L1701.md): a key was lost if stopped copies at both of its ends offered it at once
+- [L1702](L1702.md): a stopped copy's revoked keys hid its later ones
+- [L1703](L1703.md) (**open**): after a restore of every node, a copy that was stopped before `finalise` never offers its keys
 - [L1747](L1747.md) (**open**): a link loses its reserve, uncounted, when its witnesses come back
 
 ## A revocation does not hold, or one caller stops a node
@@ -592,6 +595,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1342](W1342.md): `report` miscounts a foreign slave's keys while a site's two machines run different releases
 - [W1353](W1353.md): a disk that may be old forgets the token of a key that has just been finished
 - [W1492](W1492.md): an empty folder with a new storage key passes for a new machine
+- [W1561](W1561.md) (**open**): an orderly stop of a busy gateway is recorded as a crash
 - [W1600](W1600.md): a gateway drops optional extensions
 - [W1680](W1680.md): `plan --dir` calls one busy pair "674 pairs"
 - [W1681](W1681.md): a machine's death has no row in the history, and 8 s without cover read as 2
