@@ -23,24 +23,38 @@ A send was immediate unless its caller remembered a `Pending`. Three did not: [K
 | One that has waited beside its secrets, as a grant does | `send_stored` takes a `Stored`, which the journal gives for a `Pending` |
 | A packet outside a session | `Env::send` takes only the kinds in `Unsealed`, or a `Stored` |
 | A reply with keys | `Step::Answer` takes a `Stored` |
+| A deed with a new token or pads | `store_alone`, which writes the only record that can hold them, sees that they have changed |
 
-`Stored::without_write`, `Env::send_sealed` and a default `Pending` get round that, in so many words. A message that waits for heirs asks for no sync, since a write that gives a key an owner or pads is always hurried.
+Only the journal makes a `Pending`. It makes every `Stored` too, but for the answer to a naming with no key left, whose constructor checks that.
+A message that waits for heirs asks for no sync, since a write that gives a key an owner or pads is always hurried.
 A numbered commit order can replace each wait with a position, and leave the senders alone.
 
 ## What no type holds
 
-Each was read.
+The types say that a message has waited for some commit. They do not say that it was the right one.
+
+| Way round | Who uses it |
+|---|---|
+| `Pending::hold`, `Stored::map` and `Stored::vouch_for` tie any value to a wait, even an old one | Grants, namings and replies, each for its own write |
+| `once_hurried_are_durable` covers no write that was not hurried | Only the outbox |
+| `Env::out` is open, so an `Output::Send` or a reply can be pushed by hand | Only `Env::send` and the channel's private `seal` push a packet |
+| The table can list a kind wrongly | Planted bugs check `Owners` and `Keep` |
+| A deed that is told between a change of token or pads and its `store_alone` is not withheld | Nobody: both writers store the key in the same step |
+| `believe` marks a recalled token or wrap as old, so its deed does not wait | It came from a recorder or a keeper |
+
+Nothing in the table holds these. Each was read.
 
 | What leaves | Why it is safe |
 |---|---|
-| A deed with a token or pads | `withhold_deed`, which its two writers must call. It does not count a pledge that outlasts its standby, as `may_have_heir` does. |
 | Any other deed, and trail entries | They go beside their commit, so that a plain call takes one sync. An heir acted on such a deed ([S1501](../bugs/S1501.md)), and no longer does. |
 | `Renumber`, and the end of a pledged key | The whole session waits for the pledge's withdrawal, at its one flush. |
 | Votes, `Recorded`, and a standby's `synced` | Each checks its own disk's write number. |
 | `HasMask`, `EraseMasks`, `Tokens`, `Bequeathed` | Each checks a `Pending`, or what is withheld. `EraseMasks` did not ([L1500](../bugs/L1500.md)). |
 
-## A wrong guess
+## A wrong guess, and what lost
 
-A standby that joins during a held commit might inherit a stale pledge. With a hung disk, no view named it, so that was not staged. The outbox counts stored pledges all the same.
+A standby seemed unable to join during a held commit. No view names it while the active machine's disk hangs, so the first try staged nothing. But one does as the hang ends, before the next commit has reached the standby ([K1502](../bugs/K1502.md)).
+
+Withholding every deed with a token or pads would need no state. It was not built, since each later change, such as a reading, would wait for two syncs in turn.
 
 Costs were reasoned, and not counted in the simulator.

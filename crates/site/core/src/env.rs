@@ -52,6 +52,13 @@ pub(crate) struct Env {
     rng: Box<dyn CryptoRng + Send>,
 }
 
+impl Counters {
+    pub(crate) fn count_sent(&mut self, packet: &[u8]) {
+        self.messages_sent += 1;
+        self.message_bytes_sent += packet.len() as u64;
+    }
+}
+
 impl Env {
     pub fn new(config: Config, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
         Self {
@@ -131,17 +138,8 @@ impl Env {
     }
 
     pub fn send(&mut self, to: NodeId, packet: impl Into<Unsealed>) {
-        self.send_bytes(to, Packet::from(packet.into()).encode());
-    }
-
-    /// Only for a channel, whose messages have been through its outbox.
-    pub fn send_sealed(&mut self, to: NodeId, packet: Vec<u8>) {
-        self.send_bytes(to, packet);
-    }
-
-    fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>) {
-        self.counters.messages_sent += 1;
-        self.counters.message_bytes_sent += bytes.len() as u64;
+        let bytes = Packet::from(packet.into()).encode();
+        self.counters.count_sent(&bytes);
         self.out.push(Output::Send { to, bytes });
     }
 

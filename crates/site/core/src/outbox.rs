@@ -133,7 +133,7 @@ fn awaits(message: &Message) -> Awaits {
 pub(crate) struct Outbox {
     /// Those that have come since the last [`release`](Self::release), which has the journal.
     new: Vec<(Awaits, Message)>,
-    held: VecDeque<Pending<Message>>,
+    held: VecDeque<(Option<Pending>, Message)>,
     has_recounted: bool,
 }
 
@@ -156,13 +156,16 @@ impl Outbox {
 
     /// The next whose wait is over.
     pub fn release(&mut self, journal: &mut Journal, tenure: &Tenure) -> Option<Message> {
-        self.held.extend(self.new.drain(..).map(|(awaited, message)| match awaited {
-            Awaits::Heirs if tenure.may_have_heir() => journal.once_hurried_are_durable(message),
-            Awaits::Nothing | Awaits::Heirs => <Pending>::default().hold(message),
-            Awaits::Commit => journal.once_durable(message),
-            Awaits::Witnesses => journal.once_witnessed(message),
-        }));
-        journal.release_next(&mut self.held).map(Stored::into_inner)
+        for (awaited, message) in self.new.drain(..) {
+            let wait = match awaited {
+                Awaits::Nothing => None,
+                Awaits::Heirs => tenure.may_have_heir().then(|| journal.once_hurried_are_durable(())),
+                Awaits::Commit => Some(journal.once_durable(())),
+                Awaits::Witnesses => Some(journal.once_witnessed(())),
+            };
+            self.held.push_back((wait, message));
+        }
+        self.held.pop_front_if(|(wait, _)| journal.is_over(wait)).map(|(_, message)| message)
     }
 }
 

@@ -21,7 +21,7 @@ use crate::journal::{Record, Stored};
 use crate::outbox::Outbox;
 use crate::planted::{self, Bug};
 use crate::wire::{Beat, Body, ChannelId, Envelope, Hello, Message, Packet, RunId, SecretId};
-use crate::{MILLISECOND, Micros, NodeId, Secret};
+use crate::{MILLISECOND, Micros, NodeId, Output, Secret};
 
 const HELLO_SPACING: Micros = 30 * MILLISECOND;
 /// Anyone can replay a `Hello`, so a peer with a session gets this long to show that it has not lost
@@ -379,8 +379,9 @@ impl Channel {
     fn seal(&self, env: &mut Env, secret: SecretId, to_run: RunId, body: Body) {
         let envelope =
             Envelope { channel: self.id, from_leader: self.leads, secret, from_run: self.run, to_run, body };
-        if let Some(sealed) = self.keyring.seal(secret, Packet::Sealed(envelope).encode()) {
-            env.send_sealed(self.peer, sealed);
+        if let Some(bytes) = self.keyring.seal(secret, Packet::Sealed(envelope).encode()) {
+            env.counters.count_sent(&bytes);
+            env.out.push(Output::Send { to: self.peer, bytes });
         }
     }
 

@@ -7,7 +7,7 @@ use super::replies::{are_entries_copied, for_second};
 use crate::env::Env;
 use crate::facts::{Fate, Ticket};
 use crate::journal::{Pending, Stored};
-use crate::planted::{self, Bug};
+use crate::planted::Bug;
 use crate::stock::{Order, Quota, Replay, Stocks};
 use crate::{Denied, Refusal, WaitingFor};
 
@@ -38,21 +38,18 @@ pub(super) fn look(
         Replay::New => return order_new_keys(env, stocks, caps, queues, order),
         Replay::Wait(what) => return Step::Wait(what, Stage::Issue(order, None)),
         Replay::Same(served, stored, after) => (Ok(served), stored, after),
-        Replay::Gone => (Err(Denied::NotFound), Pending::default(), Ticket::default()),
+        Replay::Gone => (Err(Denied::NotFound), None, Ticket::default()),
     };
     let begun =
         begun.filter(|(_, ticket)| *ticket > after && env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
     let ids = || answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
     let (commit, ticket) =
         begun.unwrap_or_else(|| (env.journal.once_durable(()), stocks.tell_facts_again(env, ids())));
-    let commit = commit.and(&stored);
+    let commit = stored.iter().fold(commit, Pending::and);
     let is_backed = are_entries_copied(env, ids()) && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
-    let stored = match env.journal.release(commit.hold(())) {
-        Ok(stored) if is_backed => stored,
-        _ if planted::has(Bug::ReplyUnconfirmed) || planted::has(Bug::RetryWithoutCommit) => {
-            Stored::without_write(())
-        }
-        _ => return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket)))),
+    let stored = env.journal.release(commit.hold(())).ok().filter(|_| is_backed);
+    let Some(stored) = stored.or(Stored::if_planted([Bug::ReplyUnconfirmed, Bug::RetryWithoutCommit])) else {
+        return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));
     };
     stocks.common.ledger.on_seen(request);
     Step::Answer(answer.map(|served| stored.vouch_for(served)))

@@ -42,7 +42,7 @@ pub(crate) struct Estates {
     whole_up_to: BTreeMap<NodeId, u64>,
     /// Each home's latest view and its masks, the newest last, each with the name of the mask that it is drawn from.
     masks: BTreeMap<NodeId, (Incarnation, Vec<(MaskName, Mixer)>)>,
-    masks_stored: Pending,
+    masks_stored: Option<Pending>,
 }
 
 impl Estates {
@@ -83,9 +83,9 @@ impl Estates {
             kept.extend(masks);
             env.journal.put(Record::Mask(node), &(view, &kept));
             self.masks.insert(node, (view, kept));
-            self.masks_stored = env.journal.once_durable(());
+            self.masks_stored = Some(env.journal.once_durable(()));
         }
-        env.journal.is_done(&self.masks_stored).then_some(last)
+        env.journal.is_over(&self.masks_stored).then_some(last)
     }
 
     pub fn has_masks_of(&self, node: NodeId) -> bool {

@@ -96,7 +96,7 @@ pub(super) struct Shipment {
     lanes: Vec<Lane>,
     started: Micros,
     /// Keys that go again have their audit entries and marks stored first.
-    recorded: Pending,
+    recorded: Option<Pending>,
     launched_at: Option<Micros>,
     stalled: bool,
 }
@@ -132,8 +132,8 @@ impl Shipment {
         let waybill = Waybill { manifest, paths, mixer: env.random_mixer() };
         let (block, started) = (waybill.block(), env.now);
         let recorded = match contents.purpose {
-            Purpose::Restore(_) => env.journal.once_durable(()),
-            Purpose::Working | Purpose::Reserve => Pending::default(),
+            Purpose::Restore(_) => Some(env.journal.once_durable(())),
+            Purpose::Working | Purpose::Reserve => None,
         };
         Self {
             block,
@@ -346,7 +346,7 @@ impl Shipping {
 
     pub fn launch_ready(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &mut Channel) {
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.is_launched()) {
-            if shipment.lanes.iter().all(|lane| lane.booked) && env.journal.is_done(&shipment.recorded) {
+            if shipment.lanes.iter().all(|lane| lane.booked) && env.journal.is_over(&shipment.recorded) {
                 self.last_paths = shipment.launch(env, carrier, channel);
             }
         }

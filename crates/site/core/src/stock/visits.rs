@@ -22,7 +22,7 @@ struct Entry {
     claim: KeyClaim,
     visit: Visit,
     changed_at: Micros,
-    stored: Pending,
+    stored: Option<Pending>,
 }
 
 /// The visits that one holder is not known to have stored.
@@ -47,7 +47,7 @@ impl Visits {
     pub fn load(&mut self, env: &Env, value: &[u8]) -> Option<()> {
         let (claim, visit): (KeyClaim, Visit) = journal::decode(value)?;
         self.owe(env, &claim);
-        let entry = Entry { claim, visit, changed_at: env.now, stored: Pending::default() };
+        let entry = Entry { claim, visit, changed_at: env.now, stored: None };
         self.entries.insert(entry.claim.id.untagged(), entry);
         Some(())
     }
@@ -82,7 +82,7 @@ impl Visits {
             self.owe(env, claim);
         }
         env.journal.put(Record::Visit(untagged), &(claim, &visit));
-        let stored = env.journal.once_durable(());
+        let stored = Some(env.journal.once_durable(()));
         self.entries.insert(untagged, Entry { claim: claim.clone(), visit, changed_at: env.now, stored });
     }
 
@@ -100,7 +100,7 @@ impl Visits {
     /// Some copy of the key has taken one path, or is about to. Returns whether that is durable.
     pub fn mark(&mut self, env: &mut Env, claim: &KeyClaim) -> bool {
         self.update(env, claim, |visit| visit.single_path = true);
-        env.journal.is_done(&self.entries[&claim.id.untagged()].stored)
+        env.journal.is_over(&self.entries[&claim.id.untagged()].stored)
     }
 
     /// The same for a key that was rebuilt from its wrap. Its source's copy may yet be given out, and has not travelled.

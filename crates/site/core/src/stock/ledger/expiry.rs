@@ -43,7 +43,7 @@ pub(super) struct Sweeps {
     /// Keys that were due when the latest sweep began end after a commit made since. A machine that has been replaced
     /// can finish none, and its successor may have delivered them.
     begun_at: Micros,
-    commit: Pending,
+    commit: Option<Pending>,
     next_step: Micros,
     revoked_at: Micros,
 }
@@ -56,7 +56,7 @@ impl Sweeps {
     fn has_steps(&self, env: &Env) -> bool {
         !self.expired.is_empty()
             || self.withdrawn.front().is_some_and(|first| env.journal.is_done(first))
-            || !self.places.is_empty() && env.journal.is_done(&self.commit)
+            || !self.places.is_empty() && env.journal.is_over(&self.commit)
     }
 }
 
@@ -166,7 +166,7 @@ impl Ledger {
         }
         while seen < SEEN_PER_STEP
             && ended < ENDED_PER_STEP
-            && env.journal.is_done(&self.sweeps.commit)
+            && env.journal.is_over(&self.sweeps.commit)
             && let Some(mut place) = self.sweeps.places.pop_front()
         {
             let (stock, mut due) = (place.stock, Vec::new());
@@ -272,7 +272,7 @@ impl Ledger {
             if env.now >= account.first_expiry && account.holds_keys() && !account.is_being_swept {
                 (account.first_expiry, account.is_being_swept) = (Micros::MAX, true);
                 self.sweeps.places.push_back(Place { stock, after: Unbounded, oldest: env.now });
-                (self.sweeps.begun_at, self.sweeps.commit) = (env.now, env.journal.once_durable(()));
+                (self.sweeps.begun_at, self.sweeps.commit) = (env.now, Some(env.journal.once_durable(())));
             }
         }
     }

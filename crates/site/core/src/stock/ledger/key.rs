@@ -235,6 +235,8 @@ pub(crate) struct HeldKey {
     pub is_own: bool,
     /// Otherwise it is stored in a [page](super::pages).
     pub(super) has_own_record: bool,
+    /// As they were when it was entered or last [stored](super::Ledger::store_alone).
+    pub(super) last_ties: Ties,
     /// At its source: some key is [wrapped](super::wraps) under it.
     pub is_pad: bool,
     /// At its destination, once it is revoked. Later revocations do not put that off.
@@ -243,12 +245,23 @@ pub(crate) struct HeldKey {
     pub deposit: u64,
 }
 
+/// Whether a key has a token, and which of its wraps it has. That is what another machine could act on, given its deed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Ties(bool, Option<u8>);
+
+impl Ties {
+    pub fn of(stored: &StoredKey) -> Self {
+        Self(stored.call().is_some(), stored.wrap.as_ref().map(|wrap| wrap.former_pads.len() as u8))
+    }
+}
+
 impl HeldKey {
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
         let may_be_issued_later = stored.issued.is_none();
         Self {
             may_be_issued_later,
             is_own: state == State::Fresh,
+            last_ties: Ties::of(&stored),
             stored,
             state,
             since: now,

@@ -180,7 +180,6 @@ impl Ledger {
             .iter()
             .for_each(|issued| issued.audit(env, AuditEvent::Resent, None, key_bytes, stored));
         self.claim_pads(own, untagged);
-        Self::withhold_deed(env, (own, untagged));
         Some(())
     }
 

@@ -99,11 +99,11 @@ impl Intake {
                     let repeats =
                         spent.repeats(&mut env.journal, self.origin(channel, &naming), &naming.device_ids);
                     strike(&mut naming.device_ids, &repeats);
-                    let (device, block, ids) = (naming.device, naming.block, naming.device_ids.clone());
-                    if ids.is_empty() {
-                        answer(env, channel, kind, Stored::without_write(Recorded { block, repeats }));
+                    if let Some(recorded) = Stored::if_empty(&naming, &repeats) {
+                        answer(env, channel, kind, recorded);
                         Step::Idle
                     } else {
+                        let (device, block, ids) = (naming.device, naming.block, naming.device_ids.clone());
                         *fetching = Some(block);
                         env.out.push(Output::Fetch { peer: channel.peer, device, block, ids });
                         Step::Fetching(Fresh { kind, naming, repeats })
