@@ -13,6 +13,6 @@ The wait does not look unfair in itself, since two other seeds gain a point. The
 | `saving_share = 0.045` | 87% | 85% | 86% | |
 | `rationed_horizon_s = 30` | 83% | | | |
 
-**What failed.** Saving 4.5% passes this test, and fails `a_shortage_does_not_come_back_with_the_next_dip`, whose keys are shielded. Smaller lots refuse 2% more, and one seed cannot show that they gain anything.
+**What failed.** Saving 4.5% passes this test, and fails `a_shortage_does_not_come_back_with_the_next_dip`, whose keys are shielded: 39 pairs of sites are late, where it allows 32. The other 54 scenarios pass. No value between the two was tried. Smaller lots refuse 2% more, and one seed cannot show that they gain anything.
 
 **Fix to try.** Save 6% of what is carried for shielded stocks, which need it, and 4.5% of the rest. A booking would have to say which it is for.
