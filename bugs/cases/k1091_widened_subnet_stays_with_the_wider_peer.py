@@ -33,8 +33,7 @@ def after_wg_set_and_a_restart(control: bool) -> Faults:
             return east.count("plant")
 
         start_with(first)
-        if within(5, lambda: "10.2.0.0/16" not in west.wg("show", "allowed-ips") and west.wg("show", "allowed-ips").count("/") > 2):
-            yield "the agent has cut the office's allowed IPs into pieces"
+        within(30, lambda: "10.2.0.0/16" not in west.wg("show", "allowed-ips"))
         west.end("agent")
         west.wg("set", "peer", public_key(3), "allowed-ips", second)
         start_with(second)

@@ -3,7 +3,6 @@
 import json
 import re
 import sys
-import time
 
 from bugs.rig import Faults, bug, diamond, must, run, stage, up, wait_for, within
 from bugs.rig.tunnels import Site, preshared_key, private_key, public_key
@@ -85,14 +84,8 @@ def two_peers(interval_s: int, is_removed: bool, is_reloaded: bool = False, is_m
             west.wg("set", "peer", public_key(2), "allowed-ips", allowed)
         if is_removed:
             west.wg("set", "peer", public_key(3), "remove")
-        excused = 0
-        if is_removed and not is_mended:
-            # The agent looks every 2 s, and packets may be on their way.
-            within(4, lambda: "since a wider peer would get it" in net.log("west-agent"))
-            time.sleep(0.5)
-            excused = east.count("office")
-        if within(15, lambda: east.count("office") > excused):
-            yield f"{east.count('office') - excused} packets for the plant went to the office"
+        if within(15, lambda: east.count("office")):
+            yield f"{east.count('office')} packets for the plant went to the office"
         if not within(10, west.reaches_far_end):
             yield "the office has lost its own traffic"
 
@@ -116,3 +109,8 @@ def after_a_reload_with_no_agent(control: bool) -> Faults:
 @bug("K948", "fixed", seconds=25, root=True, programs=PROGRAMS)
 def an_agent_that_runs_the_refused_layout_drops_a_missing_peers_packets(control: bool) -> Faults:
     yield from two_peers(120, is_removed=not control)
+
+
+@bug("K948", "open", "went to the office", seconds=15, root=True, programs=PROGRAMS)
+def after_a_reload_of_the_refused_layout_with_no_agent(control: bool) -> Faults:
+    yield from two_peers(120, is_removed=True, is_reloaded=not control)

@@ -10,6 +10,10 @@
 
 **The same mistake elsewhere.** Read, not run: a new peer whose subnet holds a piece, such as a /20 around the plant.
 
-**Fix.** The agent no longer cuts `AllowedIPs`, and `--check` refuses the layout ([K948](K948.md)). So no piece is left to outrank a later peer. Pieces that release 0.4.0 cut go when WireGuard's file is next loaded.
+**Fix.** The wider tunnel's peer also gives up each allowed IP that lies within an enclave.
+
+**Not covered.** Read, not run: a piece still outranks a later peer that the agent does not guard, or whose subnet lies outside the wider tunnel's `subnets`, until WireGuard's file is reloaded.
+
+**Cost.** None to traffic. It was not timed.
 
 **Test.** `bugs/cases/k1091_widened_subnet_stays_with_the_wider_peer.py`.

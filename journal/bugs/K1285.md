@@ -8,4 +8,6 @@
 
 **Cause.** `Interface::allow_ips` (`crates/tunnel/src/devices/wireguard.rs`) writes `AllowedIPs = ` with an empty list, which `wg` refuses.
 
-**Fix.** The agent no longer cuts `AllowedIPs`, and `--check` refuses the layout. The script went with that code, and [K948](K948.md)'s take its place.
+**Fix.** An empty list goes by `wg set`, at no cost.
+
+**Test.** `bugs/cases/k1285_cut_that_leaves_nothing.py`.

@@ -1,4 +1,6 @@
-# K948: a WireGuard rekey hands a tunnel's packets to another peer
+# K948: with nested WireGuard peers, a reload can hand one's packets to the other
+
+**Known issue.** `--check` refuses nested peers, but an agent still runs them. A reload of WireGuard's file undoes the agent's cut. If the narrower peer is then missing, the wider gets its packets until an agent looks: within 2 s, or with no agent until the firewall's lease ends. A wider peer that no tunnel names is never cut. Use the subnets that `--check` prints.
 
 **Found by** a model testing the clients and connectors.
 
@@ -13,10 +15,10 @@ With a rekey each second and no fault, the office decrypted one or two of those 
 **The same mistake elsewhere.** Read, not run: the wider peer may also send from the narrower one's addresses meanwhile.
 
 **Fix.** `--check` [refuses](../decisions/unsafe-tunnel-layouts.md) nested subnets on one interface: in the agent's file, in WireGuard's, or on the live interface. It prints disjoint ones.
-An agent that runs such a layout all the same parks the peer's `AllowedIPs` with a stand-in during a rekey, and has the firewall drop what a look shows going to a wider peer.
+An agent that runs such a layout all the same parks the peer's `AllowedIPs` with a stand-in during a rekey, and cuts the narrower tunnel's subnets out of the wider one's `AllowedIPs` (`devices/enclaves.rs`). It also has the firewall drop what a look shows going to a wider peer.
 
-**What lost.** The agent used to cut the narrower subnets out of the wider peer's `AllowedIPs`. A reload undid that, and the pieces caused [K1091](K1091.md), [S1110](S1110.md) and [K1285](K1285.md).
+**What lost.** Deleting the cut, whose pieces caused [K1091](K1091.md), [S1110](S1110.md) and [K1285](K1285.md). The firewall alone acts only after a look, so a removed peer's packets leaked for up to 2 s, where release 0.4.0 leaked none.
 
-**Cost.** Nested layouts must be rewritten. Until then, a peer that goes has its packets sent to the wider one until an agent looks.
+**Cost.** Nested layouts must be rewritten. Until then, the cut's pieces stay until WireGuard's file is reloaded.
 
-**Test.** `bugs/cases/k948_rekey_hands_traffic_to_another_peer.py`, and those in `layout.rs` and `devices/allowed_ips.rs`.
+**Test.** `bugs/cases/k948_rekey_hands_traffic_to_another_peer.py`, and those in `layout.rs`, `devices/enclaves.rs` and `devices/allowed_ips.rs`.

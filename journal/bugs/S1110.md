@@ -8,4 +8,8 @@
 
 **Cause.** The two tunnels cut by one look. The plant has a hole for the lab, so `around` (`crates/tunnel/src/devices/enclaves.rs`) also takes out every other peer's allowed IP, among them the office's old piece 10.2.6.0/24. Since the fix of [K1091](K1091.md), the office gives up that piece at the same time.
 
-**Fix.** The agent no longer cuts `AllowedIPs`, and `--check` refuses the layout. The script went with that code, and [K948](K948.md)'s take its place.
+**Fix.** A tunnel cuts around only what the other peers will keep, by the same function that makes their cuts.
+
+**Cost.** None to traffic. It was not timed, since only a cut does more work.
+
+**Test.** `bugs/cases/s1110_widened_subnet_goes_to_no_peer.py`.

@@ -13,11 +13,12 @@
 | Give strongSwan the disjoint subnets, and delete `nested.rs` | Built, and [lost](../unfinished/K1282-narrow-at-start.patch) (the patch is against 0.4.0). 7 of 15 scripts could not bring their tunnels up. With ESP in user space, strongSwan refuses a child unless its gateway has an address in each local subnet, and a /16 less a /24 is eight subnets. It is the other end that refuses, so an agent cannot know beforehand. |
 | Log the refusal, and guard the layout as far as it can be | Chosen. `nested.rs` stays, and only a refused layout needs it. It can go with the first release that refuses to start on one. |
 
-For WireGuard the agent no longer edits `AllowedIPs`. That cut caused K1091, [S1110](../bugs/S1110.md) and [K1285](../bugs/K1285.md), and left a subnet with no peer in 3 of 36 random layouts. The firewall now drops what the last look showed going to a wider peer.
-So in a refused layout, a peer that is removed by hand leaks for up to 2 s, as one that a reload removed always did.
+For WireGuard the agent still cuts a narrower tunnel's subnets out of the wider one's `AllowedIPs`, as release 0.4.0 did. That cut caused K1091, [S1110](../bugs/S1110.md) and [K1285](../bugs/K1285.md), and left a subnet with no peer in 3 of 36 random layouts, which is not mended. It can go with `nested.rs`.
+The firewall also drops what the last look showed going to a wider peer. A reload still leaks until that look.
 
 ## Wrong guesses
 
+- **That the cut could go.** It was deleted, and came back after a review: with the firewall alone, a peer that was removed by hand leaked for up to 2 s, which was worse than before the upgrade.
 - **That the stand-in peer could go.** It also holds a list of allowed IPs that is too long for one call, so that a crash cannot lose it ([S745](../bugs/S745.md)). And without it a refused layout would leak at each rekey.
 - **That each end can cut by its own `remote_ts`.** Where two tunnels nest at both ends, as in [S1301](../bugs/S1301.md), each end would give the common packets to a different tunnel, and then neither has them. So one end decides, and the other prints its mirror.
 - **That a disjoint file is enough.** The wider session from the file before lives on until the next key. The agent now ends it.

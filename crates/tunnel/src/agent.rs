@@ -146,10 +146,13 @@ impl Agent {
         if let Err(cause) = last_good::keep(&config) {
             warn!("{cause:#}");
         }
+        let enclaves = |it: &Tunnel| Some((it.wireguard_peer()?, shared.firewall.enclaves(&it.name)));
+        let enclaves = Arc::new(HashMap::from_iter(config.tunnels.iter().filter_map(enclaves)));
         for (place, keys) in shared.records.wireguard_keys()? {
             if config.tunnels.iter().all(|tunnel| tunnel.wireguard_peer().as_ref() != Some(&place)) {
                 let [name, peer] = place;
-                tasks.spawn(give_up(WireGuard { interface: interface(&name), peer, is_master: false }, keys));
+                let (interface, enclaves) = (interface(&name), Arc::default());
+                tasks.spawn(give_up(WireGuard { interface, peer, is_master: false, enclaves }, keys));
             }
         }
         for host in config.called().into_iter().filter(|_| shared.firewall.guards_ipsec()) {
@@ -198,8 +201,8 @@ impl Agent {
                 };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
-                let interface = interface(&settings.interface);
-                let device = WireGuard { interface, peer: settings.peer.clone(), is_master };
+                let (interface, enclaves) = (interface(&settings.interface), enclaves.clone());
+                let device = WireGuard { interface, peer: settings.peer.clone(), is_master, enclaves };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             }
         }

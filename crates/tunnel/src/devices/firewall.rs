@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::allowed_ips::AllowedIps;
+use super::enclaves::{Enclave, enclaves};
 use super::rules::{Flow, Gate, Rules, listed};
 use super::table::{self, Moment};
 use super::{connections, run};
@@ -190,6 +191,10 @@ impl Firewall {
         {
             warn!("{cause:#}");
         }
+    }
+
+    pub fn enclaves(&self, tunnel: &str) -> Vec<Enclave> {
+        self.tunnels.get(tunnel).map(|own| enclaves(own, self.tunnels.values())).unwrap_or_default()
     }
 
     pub fn guards(&self, interface: &str) -> bool {

@@ -3,6 +3,7 @@
 mod allowed_ips;
 pub(crate) mod charon;
 mod connections;
+mod enclaves;
 pub(crate) mod firewall;
 pub mod ipsec;
 mod nested;

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use zeroize::Zeroizing;
 
 use super::allowed_ips::AllowedIps;
+use super::enclaves::{Enclave, around};
 use super::firewall::Firewall;
 use super::rules::{Flow, Gate, Rules, listed, subnet, subnets, without};
 use super::table::KEYED_GROUP;
@@ -26,6 +27,7 @@ use super::wireguard_file::File;
 use super::{Absent, Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
 use crate::protocol::{Key, Trial};
+use crate::records::WireGuardPeer;
 
 /// Only a peer with a keepalive shakes hands without waiting for traffic.
 const KEEPALIVE_S: &str = "25";
@@ -205,6 +207,10 @@ impl Interface {
     /// Takes them from whichever peer has them.
     async fn allow_ips(&self, peer: &str, ips: &str) -> Result<()> {
         let _turn = self.calls.acquire().await?;
+        // A file cannot say that there are none.
+        if ips.is_empty() {
+            return self.wg("set", &["peer", peer, "allowed-ips", ""], "").await.map(drop);
+        }
         self.wg("addconf", &["/dev/stdin"], &format!("[Peer]\nPublicKey = {peer}\nAllowedIPs = {ips}\n"))
             .await
             .map(drop)
@@ -219,6 +225,8 @@ pub(crate) struct WireGuard {
     pub interface: Arc<Interface>,
     pub peer: String,
     pub is_master: bool,
+    /// Every tunnel's.
+    pub enclaves: Arc<HashMap<WireGuardPeer, Vec<Enclave>>>,
 }
 
 impl WireGuard {
@@ -247,6 +255,40 @@ impl WireGuard {
             true => self.settle(None, None).await,
             false => Ok(()),
         }
+    }
+
+    async fn is_as_settled(&self, keep: Option<&Key>) -> Result<bool> {
+        match keep {
+            Some(key) => Ok(self.look(|peer| peer.key == encoded(key)).await?
+                && self.interface.may_pass_traffic().await?),
+            None => self.look(|peer| *peer.key != NONE && peer.handshake == 0).await,
+        }
+    }
+
+    fn enclaves_of(&self, peer: &str) -> &[Enclave] {
+        self.enclaves.get(&[self.interface.name.clone(), peer.into()]).map_or(&[], Vec::as_slice)
+    }
+
+    async fn leave_enclaves(&self) -> Result<()> {
+        let enclaves = self.enclaves_of(&self.peer);
+        if enclaves.is_empty() {
+            return Ok(());
+        }
+        let peers = self.interface.peers.get(self.interface.list_peers()).await?;
+        // The others cut by the same look, so only what they will keep counts.
+        let kept_inside = |outer: IpNet| {
+            peers.iter().filter(|it| *it.0 != self.peer).flat_map(move |(key, peer)| {
+                let inside = peer.subnets().filter(move |it| outer.contains(it));
+                inside.flat_map(|it| around(self.enclaves_of(key), it, std::iter::empty()))
+            })
+        };
+        let allowed = Vec::from_iter(peers.get(&self.peer).into_iter().flat_map(Peer::subnets));
+        let left = Vec::from_iter(allowed.iter().flat_map(|it| around(enclaves, *it, kept_inside(*it))));
+        if left != allowed {
+            let list = Vec::from_iter(left.iter().map(IpNet::to_string)).join(",");
+            self.interface.allow_ips(&self.peer, &list).await?;
+        }
+        Ok(())
     }
 
     /// The session goes on.
@@ -330,11 +372,9 @@ impl Device for WireGuard {
     }
 
     async fn audit(&self, keep: Option<&Key>) -> Result<bool> {
-        match keep {
-            Some(key) => Ok(self.look(|peer| peer.key == encoded(key)).await?
-                && self.interface.may_pass_traffic().await?),
-            None => self.look(|peer| *peer.key != NONE && peer.handshake == 0).await,
-        }
+        // At once, so that the two share a look.
+        let (left, is_sound) = tokio::join!(self.leave_enclaves(), self.is_as_settled(keep));
+        is_sound.and_then(|is_sound| if is_sound { left.map(|()| true) } else { Ok(false) })
     }
 }
 
