@@ -5,7 +5,10 @@ import re
 from ipaddress import ip_network
 
 from bugs.cases.k947_ipsec_traffic_takes_a_wider_tunnel import WATCH
-from bugs.cases.k1281_other_end_narrows_the_wider_tunnel import write_settings
+from bugs.cases.k1281_other_end_narrows_the_wider_tunnel import (
+    send_to_the_plant,
+    write_settings,
+)
 from bugs.cases.s645_new_child_stops_the_tunnel import PROGRAMS
 from bugs.rig import Faults, bug, diamond, must, up, wait_for, within
 from bugs.rig.tunnels import Site
@@ -69,3 +72,11 @@ def a_wider_session_from_the_file_before() -> Faults:
         east.start_agent()
         if not within(20, west.reaches_far_end):
             yield "the office does not come back"
+
+
+@bug("K1282", "open", "went by the office's session", seconds=15, root=True, programs=PROGRAMS)
+def in_the_refused_layout(control: bool) -> Faults:
+    """The office has the wider far subnet, but the narrower near one. In the control both have the same near one."""
+    office = ["10.1.0.0/16" if control else "10.1.0.0/24"], ["10.2.0.0/16"]
+    plant = ["10.1.0.0/16"], ["10.2.4.0/22"]
+    yield from send_to_the_plant((office, plant), (office, plant))

@@ -5,9 +5,10 @@ East restarts once more, which ends its alarm. In the control west is started ag
 """
 
 import os
+import signal
 
 from bugs.cases.l781_retiring_a_stopped_site import SHAPE
-from bugs.rig import Faults, Net, bug, deploy, wait_for
+from bugs.rig import Faults, Key, Net, bug, deploy, wait_for
 
 
 @bug("L936", "fixed", seconds=30)
@@ -27,6 +28,16 @@ def after_it_has_fallen_only_on_the_machines(control: bool) -> Faults:
     yield from retire_west(control, falls=True, is_signed=False)
 
 
+@bug("L936", "open", "the acknowledged keys then got", seconds=30, programs=["cc"])
+def after_a_rise_that_no_command_has_heard_of(control: bool) -> Faults:
+    """West's keys last a day, by an edit on its machine. The command's clock is two hours on, as above."""
+    with deploy(SHAPE) as net:
+        net["west"].set("limits", key_lifetime_s=86_400)
+        net.signal(signal.SIGHUP, "west")
+        wait_for("west to take it", lambda: "changed the configuration" in net.log("west"))
+        yield from lose_east_and_retire_west(net, net.caller("alice").issue("bob", number=4), control, is_later=True)
+
+
 def retire_west(control: bool, falls: bool, is_signed: bool = True) -> Faults:
     with deploy(SHAPE) as net:
         if falls and is_signed:
@@ -37,20 +48,24 @@ def retire_west(control: bool, falls: bool, is_signed: bool = True) -> Faults:
         keys = net.caller("alice").issue("bob", number=4)
         if falls:
             net.set_limits(*net.nodes, key_lifetime_s=3600)
-        clock = os.environ | (Net(shim=True).env | {"AHEAD_S": "7200"} if falls else {})
-        net.stop("west")
-        net.kill("east")
-        net["east"].wipe()
-        net.start("east")
-        wait_for("east to note its loss", lambda: "rolled-back" in net["east"].alarms())
-        net.settle("east")
-        net.stop("east")
-        net.start("east")
-        net.settle("east", "south")
-        net.must("evacuate", "west", "--to", "south", "--stopped")
-        if control or net.admin("retire-node", "west", env=clock).returncode == 2:
-            net.start("west")
-            net.settle()
-            net.admin("retire-node", "west")
-        if (outcome := net.caller("bob").collect("alice", keys, 10)) != "ok":
-            yield f"retire-node exited with 0, and the acknowledged keys then got {outcome}"
+        yield from lose_east_and_retire_west(net, keys, control, is_later=falls)
+
+
+def lose_east_and_retire_west(net: Net, keys: list[Key], control: bool, is_later: bool) -> Faults:
+    clock = os.environ | (Net(shim=True).env | {"AHEAD_S": "7200"} if is_later else {})
+    net.stop("west")
+    net.kill("east")
+    net["east"].wipe()
+    net.start("east")
+    wait_for("east to note its loss", lambda: "rolled-back" in net["east"].alarms())
+    net.settle("east")
+    net.stop("east")
+    net.start("east")
+    net.settle("east", "south")
+    net.must("evacuate", "west", "--to", "south", "--stopped")
+    if control or net.admin("retire-node", "west", env=clock).returncode == 2:
+        net.start("west")
+        net.settle()
+        net.admin("retire-node", "west")
+    if (outcome := net.caller("bob").collect("alice", keys, 10)) != "ok":
+        yield f"retire-node exited with 0, and the acknowledged keys then got {outcome}"

@@ -1,4 +1,6 @@
-# K1282: a narrow `local_ts` takes a closer IPsec tunnel's traffic
+# K1282: with nested IPsec tunnels, the wider can take the narrower one's traffic
+
+**Known issue.** `--check` refuses the layout below, but an agent still runs it, with this fault. Use the subnets that `--check` prints.
 
 **Found by** a model testing the third fixes to the tunnels.
 

@@ -1,4 +1,6 @@
-# L936: a stopped node is retired with the only copy of a key for another node
+# L936: `retire-node` can lose keys whose lifetime was raised by hand
+
+**Known issue.** A `key_lifetime_s` that was raised on a machine is unknown until a command has heard of it. If that node is stopped, and its peer lost a disk longer ago than the known lifetime, `retire-node` goes ahead and the keys that only the stopped disk has are lost. Raise the setting in the directory, and sign it.
 
 **Found by** a model testing the fixes to the operator's commands.
 
@@ -15,6 +17,6 @@
 **Cost.** After any home loses a disk or is replaced, a dead node that had applications cannot be retired for `key_lifetime_s`, and at least an hour, even if the two had compared since. It can be evacuated and replaced meanwhile.
 
 **A lifetime that has fallen.** The check first looked back only over today's `key_lifetime_s`, and trusted the trail to cover that. Now the directory keeps each node's longest (`deployment/history/lifetimes.rs`), from the settings that it has signed and from what machines say their keys still have. The second covers a fall that 0.4.0 signed. A trail that retention has cut shorter refuses the retirement.
-Dating each fall would shorten the wait, but a node that is cut off goes on under the old setting, so no date is safe. So the longest ever holds, and one that is longer than the trail leaves only `--force`. A lifetime that was raised by hand on a machine is unknown until a command has heard of it.
+Dating each fall would shorten the wait, but a node that is cut off goes on under the old setting, so no date is safe. So the longest ever holds, and one that is longer than the trail leaves only `--force`.
 
 **Tests.** `bugs/cases/l936_retiring_the_last_holder_of_a_key.py`, and `a_silent_node_is_not_retired_on_the_word_of_a_trail_that_is_shorter_than_a_keys_life`.

@@ -1,4 +1,6 @@
-# W1264: `report` can still miscount a retry across a gateway or a move
+# W1264: `report` can miscount keys at a takeover, a move or a gateway's refusal
+
+**Known issue.** Three miscounts are left. A takeover loses the counts of the commits under way. A slave that asks again after its move or a lost disk can be `collected` twice. A foreign slave's key whose call was refused under a token is never `unseen`, so it counts as one that its master got. No key is affected. Only the last has a test.
 
 **How it showed.** For a foreign slave, `report` counts a key again if its master repeats an answered call at the site's other machine, or after a restart. For a foreign master, it can count a key whose import or collection was then refused. It misses the keys that a refused call took, if the retry gets them only after its master has moved.
 
@@ -13,4 +15,4 @@
 **Cost.** `keys` now includes those that refused calls took, and `keys` less `unseen` is what masters got. A foreign slave's key is `collected` once the gateway has it. If a call for one is refused under a token and never retried, its keys do not count as `unseen`.
 Until `finalise`, a foreign slave's keys are counted as in release 0.4.0, since the site's other machine may run that ([W1342](W1342.md)).
 
-**Tests.** `crates/keybraid/tests/processes/gateway/counts.rs`, and `crates/lab/sim/tests/scripted/counts.rs`. A foreign master's refused import and a retry after a move have no test of their own.
+**Tests.** `bugs/cases/w1264_report_misses_a_refusal_under_a_token.py` is expected to fail. The fix has `crates/keybraid/tests/processes/gateway/counts.rs`, and `crates/lab/sim/tests/scripted/counts.rs`. A foreign master's refused import and a retry after a move have no test of their own.
