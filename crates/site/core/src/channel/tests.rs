@@ -3,8 +3,11 @@
 use rand::SeedableRng;
 
 use super::*;
-use crate::wire::PoolMessage;
+use crate::wire::LinkMessage;
 use crate::{Config, LinkEnds, Now, Output, SECOND};
+
+/// It waits for no commit, since these ends have no disk.
+const AT_ONCE: Message = Message::Link(LinkMessage::AskGossip);
 
 struct End {
     env: Env,
@@ -82,7 +85,7 @@ fn a_session_outlives_the_peer_forgetting_its_secret() {
     ends[0].channel.adopt_secret(2);
     (3..6).for_each(|late| install(&mut ends[1], late));
 
-    ends[0].channel.send(Message::Pool(PoolMessage::Granted));
+    ends[0].channel.send(AT_ONCE);
     talk(&mut ends);
     assert_eq!(ends[1].received, 1);
 }
@@ -93,12 +96,12 @@ fn a_peer_that_never_acknowledges_loses_its_session() {
     ends.iter_mut().for_each(|end| end.channel.install_secret(&mut end.env, 1, &[1; 16]));
     talk(&mut ends);
     let End { env, channel, .. } = &mut ends[0];
-    (0..=stream::MAX_UNACKNOWLEDGED).for_each(|_| channel.send(Message::Pool(PoolMessage::Granted)));
+    (0..=stream::MAX_UNACKNOWLEDGED).for_each(|_| channel.send(AT_ONCE));
     channel.flush(env, None);
     assert!(!channel.is_open());
 
     talk(&mut ends);
-    ends[0].channel.send(Message::Pool(PoolMessage::Granted));
+    ends[0].channel.send(AT_ONCE);
     talk(&mut ends);
     assert_eq!(ends[1].received, 1);
 }
