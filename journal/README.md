@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one [bug](bugs/README.md), design decision or review: the problem, the options tried with their numbers, and what went wrong. Its figures are
-those of its day. [Performance](../docs/performance.md) has the current ones.
+those of its day. [Performance](../docs/performance.md) has the current ones. [Status](status.md) says where each line of work stands, and the [old changelog](changelog-to-0.4.0.md) what each earlier release changed.
 
 ## Keeping key single-use
 
@@ -29,6 +29,10 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [deposits](decisions/deposits.md): such a key rests only on its keepers, across an upgrade too.
 - [recording-ahead](decisions/recording-ahead.md): why every reply still waits for a sync.
 - [link-devices](decisions/link-devices.md): drawing from devices that disagree.
+- [outbox](decisions/outbox.md): each message waits for its commit, by its kind.
+- [late-marks](decisions/late-marks.md): marking a key that a retry may have fetched over one path.
+- [skip-terms](decisions/skip-terms.md): settling at enrolment whether a SKIP slave takes one path.
+- [full-links](decisions/full-links.md): what a link with a full reserve draws from its device.
 
 ## Routing and shortage
 
@@ -79,6 +83,12 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [upgrades](decisions/upgrades.md): keeping a way back until `finalise`, and evacuating a node.
 - [history](decisions/history.md): the record of use and refusals, and forecasts.
 - [dashboard-by-city](decisions/dashboard-by-city.md): watching one part of a large network.
+- [copying-the-trail](decisions/copying-the-trail.md): why a reply waits for its recorder's sync.
+- [witnessing-the-trail](decisions/witnessing-the-trail.md): witnesses keep where a trail ends.
+- [counting-keys](decisions/counting-keys.md): when a key counts in the history.
+- [old-disks-and-revocations](decisions/old-disks-and-revocations.md): no earlier bundle or snapshot undoes a revocation.
+- [gateway-register](decisions/gateway-register.md): a register of IDs for each gateway.
+- [unsafe-tunnel-layouts](decisions/unsafe-tunnel-layouts.md): refusing layouts that cannot be made safe.
 
 ## Testing
 
@@ -127,6 +137,9 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [changed-checks-0.3.0](reviews/changed-checks-0.3.0.md): every check that changed since 0.2.0, and which are looser.
 - [changed-checks-after-0.3.0](reviews/changed-checks-after-0.3.0.md): narrower cases with no test.
 - [changed-checks-reviewed](reviews/changed-checks-reviewed.md): which checks changed since 0.3.0 are looser, and what restores each.
+- [protocol-fixes-after-0.4.0](reviews/protocol-fixes-after-0.4.0.md): recorded clients under faults, on the fixes to the protocol.
+- [gateway-fixes-after-0.4.0](reviews/gateway-fixes-after-0.4.0.md): the same for gateways, guarantees and the operator's tools.
+- [changed-checks-after-0.4.0](reviews/changed-checks-after-0.4.0.md): which checks changed, and which closed bugs have a narrower case.
 
 ## Measurements
 
