@@ -1,6 +1,6 @@
 # The checks that changed after 0.4.0
 
-A model that wrote none of these changes read the diff from `e6b9ed0f` to `2716a603`: each check that was changed or deleted, and each changed page in `journal/bugs`.
+A model that wrote none of these changes read the diff from `e6b9ed0f` to `3341881e`: each check that was changed or deleted, and each changed page in `journal/bugs`.
 It only read them, except where a row says **mended**. For those it ran the tests that the row names, in virtual time, and nobody else has reviewed them. It ran no script and nothing on real processes, and did not read most of the new test files.
 
 "Decided" means that the rules for this release chose the looser behaviour beforehand.
@@ -9,7 +9,7 @@ It only read them, except where a row says **mended**. For those it ran the test
 
 | Check | Verdict | Why |
 |---|---|---|
-| `refused-by-one-machine` (T560) | Looser, **mended** | No lasting hang can hide: it is asked again 200 ms later, when no attempt is in time, and each late reply is still a violation. But it also excused the *first* machine at exactly 200 ms, if the second had refused. A kill or pause in the next 200 ms then hid that. `the_second_machines_refusal_gives_the_first_no_more_time` now forbids it. A client of two machines may still wait 250 ms. |
+| `refused-by-one-machine` (T560) | Looser, **mended** | No lasting hang can hide: it is asked again 200 ms later, when no attempt is in time, and each late reply is still a violation. But it also excused the *first* machine at exactly 200 ms, if the second had refused. A kill or pause in the next 200 ms then hid that. `the_second_machines_refusal_gives_the_first_no_more_time` now forbids it, and was not run without the change. A client of two machines may still wait 250 ms. |
 | `queued` behind a long turn (T560) | As strict | The daemon counts that time too. The reply is still held to 200 ms from the call. |
 | A copy that nobody has heard (T1351) | Looser, **mended** | It needs both ends' lost disks, past the fault budget, and [L78](../bugs/L78.md)'s proof covers it. But it also excused a 400 from that very copy, which the search's slaves do call. It no longer does. T1351's seed still passes, and no test stages that call. |
 | 30 s more for a recovered slave (T1354) | Looser, with ground | 93 s, where it was 63. The manual lets the minute start again if the old node is silent. The key must still go, and `KeepStrays` is planted. |
@@ -37,7 +37,7 @@ It only read them, except where a row says **mended**. For those it ran the test
 | Protocol 4 in `recorders.rs`, `estates.rs`, `mid_call.rs`, `slaves_token.rs` | Decided | The other halves keep their assertions. Nothing now stages a recovered site that has let its recorder go. |
 | `copies.rs` (L78), `guarantees.rs`, `quota.rs`, `frozen.rs`, `feigned_recovery.rs`, `slow_disks.rs` | Stricter | |
 | `https/tests/evidence.rs` | Decided | Each close still has one exact fate. The one test that forbade only `Read` now forbids `Closed` too. |
-| The store's `audit.rs`, the book's tests, `pools.rs`, the golden files | As strict or stricter | No golden bytes changed. |
+| The store's `audit.rs`, the book's tests, `pads.rs`, the channel's tests, `pools.rs`, the golden files | As strict or stricter | No golden bytes changed. |
 | The gateway's judge | Stricter | A mark no longer excuses a second pair. |
 | The gateway's world | Narrower | Every seed is finalised, so only a few stories try the rules that hold during an upgrade. |
 | `search/mixed.rs`, S1294's script, `runbooks.sh from-0.2.0` | Decided | They needed an older release beside this one. `repeats.rs` has P973's repeat after a restart. |
@@ -49,16 +49,20 @@ It only read them, except where a row says **mended**. For those it ran the test
 | The interop scripts | Decided | They demand the same keys after a close and 400 after a reading, with no allowance for timing. They do not look for the mark, which `daemon/delivery.rs` does. |
 | The rig's `Caller` | Decided | It shows each reading, so its scripts no longer try a close. |
 | K948 on the layout that `--check` prints | As strict | No packet is allowed. |
-| K948 on the refused layout | Looser, no ground | 0.4.0 sent no packet to the wider peer when the narrower was removed. The script now excuses up to 4.5 s of them. The rules asked that a refusal leave no tunnel unguarded. The product must change before the script can. |
+| K948 on the refused layout | As strict again | For a while it excused up to 4.5 s of packets, where 0.4.0 leaked none. The cut is back since `66fd868d`, and none is allowed. The reload is marked as open. |
 | K490 | Looser, decided | The scenario that failed, `wg set` at both ends, was deleted and not fixed. Its successor tries only files. |
 | K960 | Looser, decided | Without kernel ESP the script removes the other connection, so its traffic check stages nothing. CI tries only `--check`. |
-| K1282 | Looser, decided | It runs the printed layout. Nothing runs the one that failed. |
-| S1110, K1285, `enclaves.rs` | Decided | They went with the cut. K1091's script now fails if there is one. |
+| K1282 | As strict again | It runs the printed layout, and the one that fails is marked as open. |
+| S1110, K1285, K1091, `enclaves.rs` | As strict again | They went with the cut, and came back with it. |
 | `gateway/catching_up.rs` (W452) | Looser, decided | A true repeat gets 503 and not `relayed`, once its print is lost. |
 | `gateway/repeats.rs` (K664, L673) | As strict | The second pair never gets the key. |
 | `upgrade/waiting.rs` | Looser, no ground | `finalise --force` need only exit with 1 and print `south`, in any sentence. Not mended. |
 | `upgrade/*.rs` | Decided | They wait for the conversion, and now open 0.4.0's folders too. |
-| S1020, W1082, S1211 | Stage less | Their assertions stand, but their moves no longer lack a recorder. |
+| S1020's first function, W1082, S1211 | Stage less | Their assertions stand, but their moves no longer lack a recorder. |
+| S1020 after a lost disk | Looser, decided | It demanded a new token at once. It now has other witnesses, and a former home that has a token. Its old staging demands `catching_up` instead, by W786's rule. |
+| The Python client's silent slave | Looser, with ground | Keys may be issued for 3 s, as the threat model says, and not for 1 s. Each must then be collected. |
+| W1210, W725 | Looser, not decided | `keys` now includes refused calls' keys, so they subtract the new `unseen`. The bounds are the same, but a reader of `keys` alone gets a higher count than from 0.4.0. |
+| W1264's script | Replaced | `gateway/counts.rs` has the fixed part, and a new script marks one of three miscounts that are left. |
 | L648, L1100, W1300 | As strict | Deleted for Rust tests of the new rules. |
 | A58, A788, W763, W1292, K733, L936 | As strict or stricter | |
 | A192, S952, S1010, L1310, `deltas.rs`, `races.rs`, `trusted.rs`, `inward.rs`, `outward.rs`, `skip.rs`, `monitoring.rs` | As strict | Staged under the new rules, or with new words. |
@@ -69,27 +73,31 @@ It only read them, except where a row says **mended**. For those it ran the test
 
 ## Closed, with a narrower case left
 
-None of these is in the list of known issues. Each should be, as open or as a limit.
+K948, K1282 and L936 were among these, and are open again. None of the rest has its own title in the list of known issues. Each should, as open or as a limit.
 
 | Bug | What is left | List as |
 |---|---|---|
-| K948 | In a nested layout, which an agent still runs, a removed peer's packets go to the wider one for up to 2 s. **That is worse than 0.4.0.** | Open |
-| K1282 | In a nested layout, which an agent still runs, strongSwan may give a packet to the wider tunnel | Open |
 | K490 | `wg set` at both ends, or files that nobody has checked, still pass traffic under no key of the network's | Limit |
 | K960 | With ESP in user space, a connection that is loaded later carries the traffic until an agent looks. Only those looks guard a steered child. | Limit |
 | T781 | After one crash, a key that was just read can stay on **both** disks until it expires, although the node is back. K726's title has only a silent node. | Limit |
 | K1361 | The key stays if the master's node also dies before it has stored the reading | Limit, with K726 |
 | L1490, L1482 | A slave that closes at once with its reply unread loses the key after a minute of newer ones, or after `quota_keys` of them. It needs no token for that. | Limit, with L1200 |
 | K1481 | At the master's limit, a slave that had timed out can lose its key, which 0.4.0 kept. Below it, collected keys still stay for their lifetime. | Limit |
-| L78 | Besides L1700: a slave that asks before its batch is named, over 16 runs, a missed first bind, or a retired end. Each gets 400, and none has a test. | Open, with L1700 |
+| L78 | Besides L1700 and L1703: a slave that asks before its batch is named, over 16 runs, a missed first bind, a retired end, or an imported key. Each gets 400, and none has a test. A key can also come back after its lifetime. | Open, with L1700 |
 | K1093 | `--force` can retire most keepers at once, and IDs go with the last gateway and its neighbours | Limit |
 | K1114 | Two operators who enrol one name at once can change its form | Open |
-| L936 | A lifetime that was raised by hand is unknown until a command has heard of it | Open |
 | W1262 | A clock that is put forward while its machine is stopped still reads as time down | Limit |
 | W1263 | A disk from after the last note hides up to 2 s of events, and `verify` passes | Limit |
 | K1002 | Some keys that took two paths are marked as single-path | Limit |
 | L21, L673 | A key that was marked or relayed before its slave's terms were narrowed is refused to that slave | Limit |
 | W1681 | With no cover before a death, its row can begin 30 s early | Limit |
 | T780 | S11's hung calls still show only by timing | Open, with S11 |
+| K1091 | A piece of the cut still outranks a later peer that the agent does not guard | Open, with K948 |
+| K1521 | If the source's recorder has lost its disk too, a read key stays for its lifetime | Open |
+| K1741 | The gateway's node may lose its book, or be retired, before new keepers have heard it | Open |
+| K1744 | `--check` passes a file that leaves out the child that it named, and that traffic leaves in clear | Limit |
+| S1020, W786 | A former home that has let its recorder go holds up tokens for a lifetime, mostly for nothing | Open |
 
 K664, K1093, K1114, W790, W1263, K1481, K733, A791 and L78 are mended only from `finalise` on.
+
+[P1542](../bugs/P1542.md) is not fixed, and has no line that would list it. By its page its test fails, and nobody has loosened that.
