@@ -84,8 +84,13 @@ async fn a_key_that_only_a_silent_machine_remembers_is_neither_denied_nor_repeat
     assert_eq!(once_listening(async || alice.send(&request).await).await.unwrap().status, 503);
     peer.net.restart("city");
     peer.settle().await;
-    // Its pad has ended and its print is lost, so nothing says whether these are the same bytes.
-    assert_eq!(peer.first_status(KEYS, &sending([&taken])).await, 503);
+    // Its print is lost. So only its pad can tell its bytes from others, if the kill came before that had ended.
+    let other_bytes = keybraid_etsi::Key { id: taken.id, ..random_key(32) };
+    match peer.first_status(KEYS, &sending([&other_bytes])).await.as_u16() {
+        400 => assert_eq!(peer.outcome(KEYS, &sending([&taken])).await, "relayed"),
+        503 => assert_eq!(peer.first_status(KEYS, &sending([&taken])).await, 503),
+        status => panic!("other bytes under its ID got {status}"),
+    }
     if let Ok(again) = once_recovered(async || alice.dec_keys("zoe", &taken).await).await {
         assert!(again.extension.possible_repeat, "it came twice with no mark");
     }
