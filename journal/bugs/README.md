@@ -70,7 +70,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K942](K942.md): two agents in containers overwrite each other's firewall
 - [K944](K944.md): an IPsec hub's own traffic to a part of a spoke leaves in clear
 - [K947](K947.md): an IPsec tunnel with no session sends its traffic to another tunnel's peer
-- [K948](K948.md): a WireGuard rekey hands a tunnel's packets to another peer
+- [K948](K948.md) (**open**): with nested WireGuard peers, a reload can hand one's packets to the other
 - [K956](K956.md): two agents overwrite each other's firewall if each file is at the top of a volume
 - [K957](K957.md): a new IPsec child's traffic takes a wider tunnel
 - [K960](K960.md): an IPsec session that starts between two looks carries a tunnel's traffic
@@ -85,12 +85,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1093](K1093.md): a revoked pair's key goes to another pair, through another gateway
 - [K1114](K1114.md): a gateway with an empty disk sends one key under two IDs
 - [K1281](K1281.md): a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
-- [K1282](K1282.md): a narrow `local_ts` takes a closer IPsec tunnel's traffic
+- [K1282](K1282.md) (**open**): with nested IPsec tunnels, the wider can take the narrower one's traffic
 - [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
 - [K1311](K1311.md): a moved master's retry has no mark, although the key has since reached her node over one path
 - [K1361](K1361.md): a key that crossed a gateway stays on its master's disks
 - [K1363](K1363.md): a standby takes a used pad for a ready key
 - [K1481](K1481.md): keys that Apache HttpClient collects are never finished
+- [K1502](K1502.md): a standby that has just rejoined takes a used pad for a ready key
 - [K1520](K1520.md): a key that a slave read while he was away is not finished once he is back
 - [K1521](K1521.md): a moved slave's read keys stayed stored if their source then lost its disk
 - [K1720](K1720.md): one slave's late closes bring `quota` to its master's other pairs (K1481's remainder)
@@ -253,7 +254,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
 - [L921](L921.md): an open `batch` pipe spreads an unchecked removal
 - [L922](L922.md): a recorder is replaced with a lost site's only wraps
-- [L936](L936.md): a stopped node is retired with the only copy of a key for another node
+- [L936](L936.md) (**open**): `retire-node` can lose keys whose lifetime was raised by hand
 - [L971](L971.md): a void that fails still ends a slave's retry
 - [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
 - [L1000](L1000.md): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
@@ -588,7 +589,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1215](W1215.md): an export that resumes in a new file is called a forgery
 - [W1262](W1262.md): a clock that is put right after a machine's first start counts as time down
 - [W1263](W1263.md): an old disk goes unnoticed if its partner never saw the entries that it lacks
-- [W1264](W1264.md): `report` can still miscount a retry across a gateway or a move
+- [W1264](W1264.md) (**open**): `report` can miscount keys at a takeover, a move or a gateway's refusal
 - [W1292](W1292.md): the warning of voids outlives a retired gateway that saw them through
 - [W1300](W1300.md): after a collector is killed, its files are refused unless they are joined
 - [W1321](W1321.md): a slow hand-over makes `report` count collections twice
@@ -914,6 +915,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1331](P1331.md) (**open**): a site with a far recorder refuses each new token once
 - [P1340](P1340.md): an acknowledgement for a moved pair is repeated for hours
 - [P1341](P1341.md): a gateway with an empty book refuses a restricted pair's void for good
+- [P1542](P1542.md): a local shortage left its worst pair of sites just under 80% of a fair share
 
 ## Checks that judge wrongly
 
