@@ -8,7 +8,7 @@ The two restored machines paired up and served, and the slave got 400.
 **Cause.** The restored machine heard the offers of both processes, and dealt with whichever had spoken last. Two machines that reach each other need no vote, and the restored witnesses called neither disk old.
 
 **Fix.** A process that could take a role, and has no session with its partner, tells it its position every 50 ms: also while it is new, unfit, or active with no follower. A new process listens for 150 ms before it makes or takes an offer.
-A waiting machine that has heard of a later disk than its own offers only to that process, and ignores offers from earlier disks, until that one has been silent for 300 ms ([`latest.rs`](../../crates/site/core/src/machine/latest.rs)).
+A waiting machine that has heard of a later disk than its own offers only to that process, and ignores offers from earlier disks, until that one has been silent for 300 ms ([`latest.rs`](../../crates/site/core/src/machine/identity/latest.rs)).
 The other process of that machine is then stopped, as any second copy is.
 
 **Why it is safe.** The new message gives no role, confirms nothing and moves no disk. It only chooses the connection for an offer, which could be either before, and drops offers, as a network may.

@@ -10,7 +10,7 @@ The search stops at 6.349 s, after about 20,000 to each node.
 
 **Cause.** It was not in `check.rs`, as first guessed. A retry for a bare key orders pads, and the order is refused as soon as its `Check` is answered. Each packet has the waiting retry looked at again, and each new order sends a `Check`. The seed made 39,815 orders.
 
-**Fix.** A retry orders pads at most once in 20 ms (`awaits_wraps`, in [`wrapping.rs`](../../crates/site/core/src/stock/wrapping.rs)).
+**Fix.** A retry orders pads at most once in 20 ms (`awaits_wraps`, in [`wrapping.rs`](../../crates/site/core/src/stock/local/wrapping.rs)).
 
 **Cost.** Such a retry may get its pads up to 20 ms later.
 

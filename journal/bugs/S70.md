@@ -8,7 +8,7 @@ Both processes ran for as long as the copy was left. The seed broke no other che
 **Cause.** A disk with no list takes the one in its settings, whose witnesses heard it first, and called the copy replaced. The copy still went by the old list, whose witnesses called the other replaced.
 Each heeded only the list that it had in force, and the copy could not change lists, since the new one did not answer it.
 
-**Fix.** A process also stops once half of the list that it is changing to has said, for 450 ms, that a copy of it holds the node ([`replaced.rs`](../../crates/site/core/src/machine/replaced.rs)).
+**Fix.** A process also stops once half of the list that it is changing to has said, for 450 ms, that a copy of it holds the node ([`replaced.rs`](../../crates/site/core/src/machine/identity/replaced.rs)).
 
 **Why it is safe.** The rule only stops a process, so it can issue nothing twice. A witness says that word only after another process of the same machine has answered a fresh challenge, so it stops no lone process.
 Those who can say it are the operator's choice, and would have the same power once the change was over.

@@ -1,9 +1,9 @@
 //! What reaches a machine from applications, devices, its disk and other nodes.
 
 use super::api::{Action, Line, MachineId};
+use super::health::reach::UNHEARD;
 use super::messages::{Call, ToPartner};
 use super::parts::Parts;
-use super::reach::UNHEARD;
 use super::{Machine, State};
 use crate::view::register::{Request, Verb};
 use crate::wire::{Busy, MachineMessage, Packet, RecorderMessage, ViewMessage};

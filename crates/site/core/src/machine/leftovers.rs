@@ -3,8 +3,8 @@
 //! Its disk may be the only one that has them, if all the others have been restored. It talks only to its partner, so
 //! they stay in the site. If that is the standby, it passes the messages on.
 
+use super::identity::replaced::ASK_EVERY;
 use super::messages::{Leftovers, ToPartner};
-use super::replaced::ASK_EVERY;
 use super::{Machine, State};
 use crate::stock::Ledger;
 use crate::wire::AFTER_0_4;

@@ -5,54 +5,38 @@
 //! a second copy. Other nodes keep track of them in their [`peer_table`]. Between a node's own two
 //! machines, the [`fence`] and the [views](crate::view) see to it that only one serves at a time.
 
-mod active;
 mod api;
 mod calls;
-mod choice;
 mod company;
 mod custody;
-mod disk;
 mod election;
-mod fence;
-mod following;
-mod hearsay;
-mod in_flight;
+mod health;
+mod identity;
 mod inputs;
-mod lag;
 mod lateness;
-mod latest;
 mod leftovers;
 pub(crate) mod messages;
-mod notes;
 mod parts;
-mod peer_table;
 mod port;
-mod reach;
-mod recorder;
 mod recovering;
 mod recovery;
-mod replaced;
+mod replication;
 mod roles;
-mod seat;
-mod standby;
-mod term;
 #[cfg(test)]
 mod tests;
-mod voters;
-mod waiting;
 
-use active::Active;
 pub use api::*;
-use disk::Disk;
 use election::Election;
-use following::Following;
-use notes::Notes;
+use election::notes::Notes;
 use parts::Parts;
 use port::Port;
-use recorder::Recordings;
 use recovery::Recoveries;
-use seat::Seeking;
-use waiting::{PATIENCE, Waiting};
+use replication::disk::Disk;
+use replication::recorder::Recordings;
+use roles::active::Active;
+use roles::following::Following;
+use roles::seat::Seeking;
+use roles::waiting::{PATIENCE, Waiting};
 
 use crate::journal::decode;
 use crate::wire::Incarnation;

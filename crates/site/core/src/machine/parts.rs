@@ -3,16 +3,16 @@
 use rand::CryptoRng;
 
 use super::calls::Calls;
-use super::disk::Disk;
 use super::election::Election;
-use super::latest::Latest;
-use super::notes::Notes;
-use super::peer_table::PeerTable;
+use super::election::notes::Notes;
+use super::health::reach::Reach;
+use super::identity::latest::Latest;
+use super::identity::peer_table::PeerTable;
+use super::identity::replaced::Replaced;
 use super::port::Port;
-use super::reach::Reach;
-use super::recorder::{Recall, Recordings};
 use super::recovery::Recoveries;
-use super::replaced::Replaced;
+use super::replication::disk::Disk;
+use super::replication::recorder::{Recall, Recordings};
 use crate::planted::{self, Bug};
 use crate::stock::Unissued;
 use crate::wire::{MachineMessage, RunId};

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use super::estates::Estates;
-use super::fetches::Salvage;
+use super::deeds::estates::Estates;
+use super::deeds::fetches::Salvage;
+use super::deeds::stays::Stays;
 use super::forwarding::Seeker;
-use super::keepers::{Keepers, Taken};
 use super::ledger::{Ending, Ledger};
+use super::local::keepers::{Keepers, Taken};
 use super::order::Order;
 use super::regulars::Regulars;
-use super::stays::Stays;
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal::Pending;

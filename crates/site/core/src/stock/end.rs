@@ -12,13 +12,13 @@ mod shipping;
 mod terms;
 
 use super::context::{Common, Context};
-use super::deposits::Depositor;
-use super::landing::Landing;
 use super::ledger::{ForHome, Ledger};
-use super::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
+use super::local::deposits::Depositor;
 use super::order::Order;
 use super::shared::Shared;
 use super::source::Source;
+use super::supply::landing::Landing;
+use super::sync::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
 use crate::carrier::Carrier;
 use crate::channel::Received;
 use crate::env::Env;

@@ -4,11 +4,11 @@
 //!
 //! | The key                                        | Comes by                           |
 //! |------------------------------------------------|------------------------------------|
-//! | is in the ledger, but was lost or dropped      | [`restoring`](super::restoring)    |
-//! | is between two applications of this node       | its [`keepers`](super::keepers)    |
-//! | was bound with another run or copy of the node | [`ledger_sync`](super::ledger_sync) |
+//! | is in the ledger, but was lost or dropped      | [`restoring`](super::sync::restoring)    |
+//! | is between two applications of this node       | its [`keepers`](super::local::keepers)    |
+//! | was bound with another run or copy of the node | [`ledger_sync`](super::sync::ledger_sync) |
 //! | was bound with a former home of the slave      | [`forwarding`](super::forwarding)  |
-//! | was within a former home that has been lost    | [`salvage`](super::salvage)        |
+//! | was within a former home that has been lost    | [`salvage`](super::moved::salvage)        |
 
 use super::Stocks;
 use super::context::Common;

@@ -2,7 +2,7 @@
 //!
 //! A key is taken only if both of its ends have [skipped](super::ledger) its serial, so neither has finished it.
 //! The other end stores its ID first, or the next comparison would take it for finished. This end then enters the
-//! key, and [ships](super::restoring) it as any that the other has lost. The copy keeps it meanwhile, and offers it again.
+//! key, and [ships](super::sync::restoring) it as any that the other has lost. The copy keeps it meanwhile, and offers it again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,8 +10,8 @@ use std::ops::Range;
 use super::Stocks;
 use super::context::Common;
 use super::ledger::{LEFTOVERS_AT_ONCE, StoredKey};
-use super::restoring::Restoring;
 use super::shared::Shared;
+use super::sync::restoring::Restoring;
 use crate::env::Env;
 use crate::journal;
 use crate::wire::{RestoringMessage, StockId};

@@ -14,6 +14,6 @@ pub(crate) struct Order {
     pub is_charged: bool,
     /// It has just been filled with keys whose bind is still under way.
     pub awaits_bind: bool,
-    /// Its keys are only pads, for the order that [`keepers`](super::keepers) has under this number.
+    /// Its keys are only pads, for the order that [`keepers`](super::local::keepers) has under this number.
     pub pad_for: Option<u64>,
 }

@@ -1,8 +1,8 @@
 //! What every part of a stock works on, at either end.
 
 use super::ledger::{Account, StoredKey, TagKey};
-use super::lots::Lot;
-use super::shipping::{Contents, Shipping};
+use super::supply::lots::Lot;
+use super::supply::shipping::{Contents, Shipping};
 use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;

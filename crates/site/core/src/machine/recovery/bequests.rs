@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde_bytes::ByteBuf;
 
 use super::{News, send};
-use crate::machine::peer_table::PeerTable;
+use crate::machine::identity::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::repeating::repeat_page_at;
 use crate::wire::{Bequest, Incarnation, MachineMessage, RecoveryMessage, RunId};

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::machine::peer_table::PeerTable;
+use crate::machine::identity::peer_table::PeerTable;
 use crate::machine::port::Port;
-use crate::machine::recorder::repeat_at;
+use crate::machine::replication::recorder::repeat_at;
 use crate::view::register::View;
 use crate::wire::{MachineMessage, RecoveryMessage};
 use crate::{Micros, Node, NodeId, SECOND};

@@ -10,10 +10,10 @@ use super::send;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record};
 use crate::machine::api::Line;
-use crate::machine::disk::Disk;
-use crate::machine::notes::Notes;
-use crate::machine::peer_table::PeerTable;
+use crate::machine::election::notes::Notes;
+use crate::machine::identity::peer_table::PeerTable;
 use crate::machine::port::Port;
+use crate::machine::replication::disk::Disk;
 use crate::quorum::is_quorum;
 use crate::wire::{MachineMessage, RecoveryMessage};
 use crate::{

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde_bytes::ByteBuf;
 
 use super::send;
-use crate::machine::peer_table::PeerTable;
+use crate::machine::identity::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::stock::Giver;
 use crate::wire::{MachineMessage, Reach, Reached, RecoveryMessage, RunId, TokenPage, TokenQuestion};

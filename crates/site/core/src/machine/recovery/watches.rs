@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use super::send;
-use crate::machine::disk::Disk;
-use crate::machine::notes::Notes;
+use crate::machine::election::notes::Notes;
 use crate::machine::port::Port;
-use crate::machine::recorder::{Recordings, repeat_at};
+use crate::machine::replication::disk::Disk;
+use crate::machine::replication::recorder::{Recordings, repeat_at};
 use crate::view::register::{Answer, Note, Proposer, Request, Verb, View};
 use crate::wire::RecoveryMessage;
 use crate::{MILLISECOND, MachineId, Micros, NodeId, Recovery};

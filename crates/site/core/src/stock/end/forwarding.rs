@@ -3,10 +3,10 @@
 use super::End;
 use crate::env::Env;
 use crate::stock::context::Context;
-use crate::stock::fetches::Salvaged;
+use crate::stock::deeds::fetches::Salvaged;
 use crate::stock::forwarding;
 use crate::stock::ledger::ForHome;
-use crate::stock::restoring;
+use crate::stock::sync::restoring;
 use crate::wire::{ForwardingMessage, Heirloom, Sighting};
 
 impl End {

@@ -2,7 +2,7 @@
 
 use super::End;
 use crate::stock::context::Context;
-use crate::stock::ledger_sync::LedgerSync;
+use crate::stock::sync::ledger_sync::LedgerSync;
 use crate::wire::LedgerMessage;
 
 impl End {

@@ -3,10 +3,10 @@
 use super::End;
 use crate::Secret;
 use crate::env::Env;
-use crate::stock::bad_paths::BadPaths;
 use crate::stock::context::Context;
-use crate::stock::landing::Spoilt;
-use crate::stock::shipping::Purpose;
+use crate::stock::supply::bad_paths::BadPaths;
+use crate::stock::supply::landing::Spoilt;
+use crate::stock::supply::shipping::Purpose;
 use crate::wire::{Message, PoolMessage, ShippingMessage, Ticket, Waybill};
 
 impl End {

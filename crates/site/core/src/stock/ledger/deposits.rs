@@ -1,4 +1,4 @@
-//! Stores other nodes' [deposits](crate::stock::deposits), and makes and takes back this node's.
+//! Stores other nodes' [deposits](crate::stock::local::deposits), and makes and takes back this node's.
 
 use std::ops::Bound::{Included, Unbounded};
 

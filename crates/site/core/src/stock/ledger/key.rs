@@ -241,7 +241,7 @@ pub(crate) struct HeldKey {
     pub is_pad: bool,
     /// At its destination, once it is revoked. Later revocations do not put that off.
     pub(super) sources_turn_ends: Option<Micros>,
-    /// The number of the first [deposit](crate::stock::deposits) that its latest session has sent to be kept beside it.
+    /// The number of the first [deposit](crate::stock::local::deposits) that its latest session has sent to be kept beside it.
     pub deposit: u64,
 }
 

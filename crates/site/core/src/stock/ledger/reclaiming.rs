@@ -1,4 +1,4 @@
-//! Fetches this node's [deposits](crate::stock::deposits), which each run does since it cannot tell that its disk is the last.
+//! Fetches this node's [deposits](crate::stock::local::deposits), which each run does since it cannot tell that its disk is the last.
 //!
 //! Any node that is or was a neighbour may have some. Just after an upgrade so may a slave's home, which has release 0.2.0's
 //! [memos](crate::wire::Issued::memo). Until those have answered, the run denies no earlier key and takes no token for new.

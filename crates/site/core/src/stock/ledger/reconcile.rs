@@ -1,4 +1,4 @@
-//! Lists keys for the other node, and acts on what it lists, as a session [compares](crate::stock::ledger_sync) ledgers.
+//! Lists keys for the other node, and acts on what it lists, as a session [compares](crate::stock::sync::ledger_sync) ledgers.
 //!
 //! | This node      | The other node               | So                          |
 //! |----------------|------------------------------|-----------------------------|

@@ -1,7 +1,7 @@
 //! A key that was read under a token is a **stray** once its slave has moved, since its holders see no later reading.
 //!
 //! Its source keeps naming it to the slave's home. That applies the rule for [moving on](super::read), and finishes it
-//! by a [visit](crate::stock::visits). It stores each stray and its slave's progress, so that its runs add up.
+//! by a [visit](crate::stock::forwarding::visits). It stores each stray and its slave's progress, so that its runs add up.
 //!
 //! So is a key that he may have read while he was away from its destination, which may never have heard whose it is.
 

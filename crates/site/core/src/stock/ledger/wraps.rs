@@ -1,7 +1,7 @@
 //! Gives a key between two applications of one node a life beyond its disk, as a [`Wrap`] in its [deed](super::deeds).
 //!
 //! Its pads are ordinary bound keys, so a lost disk gets them back as it does any. They stay in their stocks, and end
-//! with the key. Their [keepers](crate::stock::keepers) are not told what they are.
+//! with the key. Their [keepers](crate::stock::local::keepers) are not told what they are.
 
 use subtle::ConstantTimeEq;
 

@@ -12,7 +12,7 @@ use crate::policy::DEFAULT_KEY_BYTES;
 use crate::stock::context::Context;
 use crate::stock::order::Order;
 use crate::stock::shared::Shared;
-use crate::stock::shipping::is_settling;
+use crate::stock::supply::shipping::is_settling;
 use crate::{MILLISECOND, Micros, Refusal, SECOND};
 
 /// The most keys that are bound ahead, and the most in one message.

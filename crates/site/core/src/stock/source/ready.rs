@@ -17,8 +17,8 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::stock::context::{Common, Context};
 use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
-use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
+use crate::stock::supply::lots::CutKey;
 use crate::wire::{BindingMessage, KeySpans, Mixing, Shares, StockId};
 use crate::{KeyId, Micros, NodeId};
 
@@ -31,7 +31,7 @@ struct Bind {
     stored: Pending,
 }
 
-/// Keys that were taken as [pads](crate::stock::keepers), which its call may not use.
+/// Keys that were taken as [pads](crate::stock::local::keepers), which its call may not use.
 pub(super) struct Offer {
     pub key_bytes: u32,
     pub keys: Vec<ReadyKey>,

@@ -5,7 +5,7 @@ use crate::env::Env;
 use crate::policy::{MAX_LOT, Size};
 use crate::stock::context::Context;
 use crate::stock::shared::Shared;
-use crate::stock::shipping::Purpose;
+use crate::stock::supply::shipping::Purpose;
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// Large lots that left together would hold up requests at every node on their way.

@@ -1,0 +1,4 @@
+//! Compares a node's two machines, to find the one that should serve.
+
+pub(super) mod lag;
+pub(super) mod reach;

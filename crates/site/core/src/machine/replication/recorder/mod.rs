@@ -1,0 +1,31 @@
+//! An active run that has no standby in step has a **recorder** as its view's second member: a witness that is sent its
+//! [facts](crate::facts), and confirms each reply. So has any whose view is [guarded](crate::machine::recovery).
+//! Beside any other standby, a recorder keeps the facts in case both disks are lost, and the site can do without it.
+//!
+//! | Part | Is |
+//! |---|---|
+//! | [`Recordings`] | What a machine keeps for the nodes that name it |
+//! | [`Session`] | An active run's side, with the witness of its [choice](crate::machine::roles::choice) |
+//! | [`Recall`] | A successor's side: it seals the recorder, and fetches what its own disk lacks |
+
+mod recall;
+mod recordings;
+mod session;
+
+pub(in crate::machine) use recall::Recall;
+pub(in crate::machine) use recordings::Recordings;
+pub(in crate::machine) use session::Session;
+
+use crate::MachineId;
+use crate::machine::port::Port;
+pub(in crate::machine) use crate::repeating::repeat_at;
+use crate::wire::{MachineMessage, RecorderMessage};
+
+/// Facts go in messages of about this size, so that no confirmation waits long behind one on a slow line.
+const PART_BYTES: usize = 8 << 10;
+/// A backlog goes in pages of this size after its first part, since each takes a round trip.
+const PAGE_BYTES: usize = 64 << 10;
+
+fn send(port: &mut Port, to: MachineId, line: Option<u64>, message: RecorderMessage) {
+    port.send(to, line, MachineMessage::Recorder(message.into()));
+}

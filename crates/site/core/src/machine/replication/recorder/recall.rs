@@ -1,0 +1,147 @@
+//! What a run does before it proposes to lead: it seals the last view's recorder, and fetches the facts that its own disk
+//! may lack.
+//!
+//! Any run of the recorder's machine will do. If that is not the named one, then either this machine is bad and the named
+//! run has ended, or that one is bad and this disk has everything.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde_bytes::ByteBuf;
+
+use super::send;
+use crate::machine::identity::peer_table::PeerTable;
+use crate::machine::port::Port;
+use crate::planted::{self, Bug};
+use crate::repeating::repeat_page_at;
+use crate::view::register::View;
+use crate::wire::{Incarnation, Position, RecorderMessage, Sealing};
+use crate::{MILLISECOND, MachineId, Micros, Node, NodeId, SECOND};
+
+/// A recorder is reported after this long, and an operator's word can then stand in for it.
+const SILENT_AFTER: Micros = SECOND;
+/// A node that awaits admission takes no more facts than this in one turn.
+const FACTS_PER_STEP: usize = 512;
+const STEP_SPACING: Micros = MILLISECOND;
+
+/// A question that a recorder has yet to answer.
+#[derive(Default)]
+struct Open {
+    from: ByteBuf,
+    since: Micros,
+    asked_at: Option<Micros>,
+    /// The page before it took this long.
+    took: Micros,
+}
+
+impl Open {
+    fn is_silent(&self, now: Micros) -> bool {
+        now >= self.since + SILENT_AFTER
+    }
+}
+
+#[derive(Default)]
+pub(in crate::machine) struct Recall {
+    /// The view to be succeeded, the disk that is to lead, and whether its recorder can be done without.
+    aim: Option<(Incarnation, Position, bool)>,
+    open: BTreeMap<MachineId, Open>,
+    /// The latest position at which each former recorder may have been sent any.
+    until: BTreeMap<MachineId, Position>,
+    facts: BTreeMap<MachineId, VecDeque<(ByteBuf, ByteBuf)>>,
+    /// By an operator's word, which must outlast the view that it was given in: a later one may yet come to light.
+    given_up: BTreeSet<MachineId>,
+    next_step: Micros,
+    has_met_silence: bool,
+}
+
+impl Recall {
+    /// Whether this run may propose a successor of `view`. If not, it is working towards that.
+    pub fn is_done(
+        &mut self,
+        port: &mut Port,
+        peer_table: &PeerTable,
+        view: &View,
+        disk: Position,
+        is_fenced: bool,
+    ) -> bool {
+        let now = port.time();
+        let is_spared = is_fenced && !view.standbys.is_empty() && disk >= view.base;
+        if self.aim.replace((view.name, disk, is_spared)) != Some((view.name, disk, is_spared)) {
+            let former = view.recorders.former.iter().filter(|(_, until)| disk <= *until).map(|(it, _)| *it);
+            let asked = former.chain(view.recorders.member.filter(|_| !is_spared).map(|it| it.machine));
+            self.open = asked.map(|it| (it, Open { since: now, ..Open::default() })).collect();
+            // What a recorder of an earlier view has sent may be the last copy. It counts as the oldest.
+            self.facts.retain(|it, _| !self.open.contains_key(it));
+            self.until = self.facts.keys().map(|it| (*it, Position::default())).collect();
+            self.until.extend(view.recorders.former.iter().copied());
+        }
+        if planted::has(Bug::SkipSeal) {
+            self.open.clear();
+        }
+        self.open
+            .retain(|it, open| !(port.is_gone(*it) || self.given_up.contains(it) && open.is_silent(now)));
+        for (machine, Open { from, since, asked_at, took }) in &mut self.open {
+            if asked_at.is_none_or(|at| port.reached(repeat_page_at(*since, at, *took))) {
+                let question = Sealing { view: view.name, run: port.run, from: from.clone() };
+                send(
+                    port,
+                    *machine,
+                    peer_table.line_to(*machine),
+                    RecorderMessage::Seal { question, since: disk },
+                );
+                port.reached(repeat_page_at(*since, *asked_at.insert(now), *took));
+            }
+        }
+        self.open.is_empty() && port.reached(self.next_step)
+    }
+
+    /// Once every recorder has answered, gives the node a backlog in steps. Only the last is left for its admission.
+    pub fn feed(&mut self, port: &mut Port, view: &View, node: &mut Node) {
+        let left: usize = self.facts.values().map(VecDeque::len).sum();
+        let has_all = self.open.is_empty() && self.aim.is_some_and(|(name, ..)| name == view.name);
+        if has_all && left > FACTS_PER_STEP && port.reached(self.next_step) {
+            node.set_memos(view.recorders.memos);
+            self.take(FACTS_PER_STEP).iter().for_each(|(name, value)| node.recall(port.now, name, value));
+            self.next_step = port.time() + STEP_SPACING;
+        }
+    }
+
+    /// The latest recorder's come last.
+    fn take(&mut self, most: usize) -> Vec<(ByteBuf, ByteBuf)> {
+        let mut all = Vec::from_iter(&mut self.facts);
+        all.sort_by_key(|(from, _)| (!self.until.contains_key(from), self.until.get(from).copied()));
+        all.into_iter().flat_map(|(_, facts)| std::iter::from_fn(|| facts.pop_front())).take(most).collect()
+    }
+
+    pub fn on_sealed(&mut self, port: &Port, from: MachineId, answer: RecorderMessage) {
+        let RecorderMessage::Sealed { question, facts, rest } = answer else { return };
+        let is_current = question.run == port.run && self.aim.is_some_and(|(view, ..)| view == question.view);
+        if is_current && self.open.get(&from).is_some_and(|open| open.from == question.from) {
+            self.facts.entry(from).or_default().extend(facts);
+            let took = self.open.remove(&from).map_or(0, |open| port.time() - open.since);
+            let rest = rest.filter(|rest| *rest > question.from);
+            self.open.extend(
+                rest.map(|rest| (from, Open { from: rest, since: port.time(), asked_at: None, took })),
+            );
+        }
+    }
+
+    /// An operator says that no other process serves the node, so it goes on without the recorders that are silent.
+    pub fn on_word(&mut self, now: Micros) {
+        self.given_up.extend(self.open.extract_if(.., |_, open| open.is_silent(now)).map(|(it, _)| it));
+    }
+
+    /// Whether a recorder that can be done without has had its chance.
+    pub fn has_met_silence(&mut self, now: Micros) -> bool {
+        self.has_met_silence |= self.silent(now).is_some();
+        self.has_met_silence
+    }
+
+    pub fn silent(&self, now: Micros) -> Option<NodeId> {
+        self.open.iter().find(|(_, open)| open.is_silent(now)).map(|(it, _)| it.node)
+    }
+
+    /// This run has taken a role. Returns the facts that its node has yet to be given.
+    pub fn end(&mut self) -> Vec<(ByteBuf, ByteBuf)> {
+        std::mem::take(self).take(usize::MAX)
+    }
+}

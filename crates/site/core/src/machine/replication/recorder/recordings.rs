@@ -1,0 +1,337 @@
+//! A machine's service as a recorder. Like its notes, the facts are on its own disk and outside its node's commits, so
+//! it answers whatever its role.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde_bytes::{ByteBuf, Bytes};
+
+use super::{PAGE_BYTES, PART_BYTES, send};
+use crate::encoding::encode_secret;
+use crate::journal::{self, LAZY_DELAY, Record};
+use crate::machine::api::Line;
+use crate::machine::port::Port;
+use crate::machine::replication::disk::Disk;
+use crate::planted::{self, Bug};
+use crate::view::register::{View, Witness};
+use crate::wire::{Entry, Incarnation, Position, RecorderMessage, Sealing, Session};
+use crate::{AuditEntry, Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Now, RecordKey, Secret};
+
+/// Bounds what a lying node can cost. Beyond it the recorder falls silent.
+const MAX_BYTES: usize = 2 << 30;
+/// What a fact takes in memory beside its name and value.
+const OVERHEAD: usize = 96;
+/// One answer to a successor, or one step of a sweep, looks at no more facts than this.
+const FACTS_PER_STEP: usize = 4096;
+
+struct Fact {
+    /// The active run's, when it sent this value.
+    position: Position,
+    value: ByteBuf,
+    /// The last in which it was sent.
+    session: Option<u64>,
+}
+
+/// An active run's session, as its recorder sees it.
+struct Open {
+    number: u64,
+    nonce: u64,
+    line: Line,
+    received: u64,
+    stored: u64,
+    /// Each write that is not yet durable, the last entry in it, and whether a reply waits for that.
+    unsynced: VecDeque<(u64, u64, bool)>,
+}
+
+#[derive(Default)]
+struct Recording {
+    /// In which the last session opened. It and the next are stored under the empty name.
+    view: Incarnation,
+    /// It was intact as it ended this view for a recovery. An empty disk does not say so, nor does one from before then.
+    whole_at: Option<Incarnation>,
+    /// This run has all that views from this one on count on its machine for: it got a whole copy then, or owed nothing.
+    intact_since: Option<Incarnation>,
+    /// No successor can count on another run's seal, since an active run counts on no other run's word.
+    sealed: Option<Incarnation>,
+    session: Option<Open>,
+    facts: BTreeMap<RecordKey, Fact>,
+    bytes: usize,
+    /// Each with whether the disk has an earlier value. Most facts have gone again before they are written.
+    unwritten: BTreeMap<RecordKey, bool>,
+    /// Copies of the node's entries, which go with the next write.
+    trail: Vec<AuditEntry>,
+    /// When to write those, and whether a reply waits for it.
+    write_at: Option<(Micros, bool)>,
+    last_write: u64,
+    /// Where to go on erasing the facts that this session has not sent.
+    sweep_from: Option<RecordKey>,
+}
+
+#[derive(Default)]
+pub(in crate::machine) struct Recordings {
+    by_node: BTreeMap<NodeId, Recording>,
+    /// Those that have writes to make or to wait for.
+    busy: BTreeSet<NodeId>,
+}
+
+impl Recordings {
+    /// Takes its own out of the stored records.
+    pub fn load(stored: &mut Vec<(RecordKey, Secret)>) -> Result<Self, DamagedRecord> {
+        let mut all = Self::default();
+        for (key, value) in stored.extract_if(.., |(key, _)| split(key).is_some()) {
+            let loaded = split(&key)
+                .and_then(|(node, name)| all.by_node.entry(node).or_default().load(name, value.expose()));
+            loaded.ok_or(DamagedRecord(key))?;
+        }
+        Ok(all)
+    }
+
+    pub fn on_record(
+        &mut self,
+        port: &mut Port,
+        from: Line,
+        session: Session,
+        number: u64,
+        entry: Option<Entry>,
+    ) {
+        if session.recorder != port.run {
+            return;
+        }
+        let recording = self.by_node.entry(from.machine.node).or_default();
+        if recording.sealed >= Some(session.view) || recording.bytes > MAX_BYTES {
+            return;
+        }
+        let Session { view, number: order, nonce, .. } = session;
+        if recording.session.as_ref().is_none_or(|open| open.nonce != nonce) {
+            if (view, Some(order)) < (recording.view, recording.session.as_ref().map(|open| open.number)) {
+                return;
+            }
+            let unsynced = VecDeque::new();
+            recording.session =
+                Some(Open { number: order, nonce, line: from, received: 0, stored: 0, unsynced });
+            (recording.view, recording.sweep_from) = (view, None);
+            recording.unwritten.insert(RecordKey::new(), true);
+        }
+        let Some(open) = &mut recording.session else { return };
+        let entry = entry.filter(|_| number == open.received + 1);
+        (open.line, open.received) = (from, open.received + u64::from(entry.is_some()));
+        open.answer(port, (number > open.received).then_some(number));
+        if let Some(entry) = entry {
+            recording.intact_since = recording.intact_since.or(entry.ends_copy.then_some(view));
+            recording.enter(port.now, entry);
+            self.busy.insert(from.machine.node);
+        }
+    }
+
+    pub fn on_seal(&mut self, port: &mut Port, from: Line, question: Sealing, since: Position) {
+        self.seal(from.machine.node, question.view);
+        let (facts, rest) = self.page(from.machine.node, &question.from, since);
+        send(port, from.machine, Some(from.serial), RecorderMessage::Sealed { question, facts, rest });
+    }
+
+    pub fn seal(&mut self, node: NodeId, view: Incarnation) {
+        let recording = self.by_node.entry(node).or_default();
+        recording.sealed = recording.sealed.max(Some(view));
+    }
+
+    /// This run has sealed the view for a recovery. If it is intact, it stores that for later runs.
+    pub fn vouch(&mut self, disk: &mut Disk, node: NodeId, view: Incarnation) {
+        if self.is_whole(node, view)
+            && let Some(recording) = self.by_node.get_mut(&node)
+            && recording.whole_at.replace(view) != Some(view)
+        {
+            recording.unwritten.insert(RecordKey::new(), true);
+            recording.write(disk, node);
+        }
+    }
+
+    /// Whether it knows that it has every fact that this view counts on it for.
+    pub fn is_whole(&self, node: NodeId, view: Incarnation) -> bool {
+        let Some(recording) = self.by_node.get(&node) else { return false };
+        recording.whole_at == Some(view) || recording.intact_since.is_some_and(|since| since <= view)
+    }
+
+    pub fn has_any_of(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|it| !it.facts.is_empty())
+    }
+
+    /// Whether the node has sent facts in a later view.
+    pub fn has_passed(&self, node: NodeId, view: Incarnation) -> bool {
+        self.by_node.get(&node).is_some_and(|it| it.view > view)
+    }
+
+    /// Some of the facts that a disk at `since` may lack, and where to go on.
+    pub fn page(
+        &self,
+        node: NodeId,
+        from: &[u8],
+        since: Position,
+    ) -> (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>) {
+        let (mut facts, mut bytes, mut rest) = (Vec::new(), 0, None);
+        let recorded = self.by_node.get(&node).into_iter().flat_map(|it| it.facts.range(from.to_vec()..));
+        let most_bytes = if from.is_empty() { PART_BYTES } else { PAGE_BYTES };
+        for (seen, (name, fact)) in recorded.enumerate() {
+            if bytes >= most_bytes || seen >= FACTS_PER_STEP {
+                rest = Some(ByteBuf::from(name.clone()));
+                break;
+            }
+            if fact.position >= since {
+                bytes += name.len() + fact.value.len();
+                facts.push((ByteBuf::from(name.clone()), fact.value.clone()));
+            }
+        }
+        (facts, rest)
+    }
+
+    /// That node has chosen this view. One that needs nothing from here frees the space.
+    pub fn on_view(&mut self, port: &Port, node: NodeId, view: &View) {
+        if !view.is_plausible(node) || view.recorders.machines().any(|it| it == port.me()) {
+            return;
+        }
+        let recording = self.by_node.entry(node).or_default();
+        if view.name <= recording.view || Some(view.name) < recording.intact_since {
+            return;
+        }
+        // No earlier run was sent anything after a view that names this one. Only a guarded view's recorders have every fact.
+        let is_named = view.witnesses.contains(&Witness { machine: port.me(), run: Some(port.run) });
+        recording.intact_since = (is_named && view.recorders.guard.is_some()).then_some(view.name);
+        if !recording.facts.is_empty() {
+            recording.session = None;
+            recording.unwritten.extend(recording.whole_at.take().map(|_| (RecordKey::new(), true)));
+            recording.sweep_from.get_or_insert_default();
+            self.busy.insert(node);
+        }
+    }
+
+    pub fn poll(&mut self, port: &mut Port, disk: &mut Disk) {
+        self.busy.retain(|node| self.by_node.get_mut(node).is_some_and(|it| it.poll(port, disk, *node)));
+    }
+
+    /// The process is ending.
+    pub fn write_all(&mut self, disk: &mut Disk) {
+        self.by_node.iter_mut().for_each(|(node, recording)| recording.write(disk, *node));
+    }
+}
+
+impl Recording {
+    fn load(&mut self, name: &[u8], stored: &[u8]) -> Option<()> {
+        if name.is_empty() {
+            (self.view, self.whole_at) = journal::decode(stored)?;
+        } else {
+            let (position, value): (_, ByteBuf) = journal::decode(stored)?;
+            self.bytes += OVERHEAD + name.len() + value.len();
+            self.facts.insert(name.to_vec(), Fact { position, value, session: None });
+        }
+        Some(())
+    }
+
+    fn enter(&mut self, clock: Now, entry: Entry) {
+        let (now, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms }) = (clock.micros, entry);
+        // Retention goes by dates, so no other machine's clock may give any.
+        self.trail.extend(trail.into_iter().filter(is_sound_copy).map(|copy| AuditEntry {
+            unix_ms: clock.unix_ms.saturating_sub(unix_ms.saturating_sub(copy.unix_ms)),
+            ..copy
+        }));
+        let session = self.session.as_ref().map(|open| open.nonce);
+        for (name, value) in changes.into_iter().filter(|(name, _)| !name.is_empty()) {
+            match self.facts.get_mut(&name[..]).filter(|fact| Some(&fact.value) == value.as_ref()) {
+                Some(same) => same.session = session,
+                None => self.set(name.into_vec(), value.map(|value| Fact { position, value, session })),
+            }
+        }
+        if ends_copy {
+            self.sweep_from = Some(RecordKey::new());
+        }
+        match is_urgent {
+            true => self.write_at = Some((now, true)),
+            false => _ = self.write_at.get_or_insert((now + LAZY_DELAY, false)),
+        }
+    }
+
+    fn sweep(&mut self, port: &mut Port) {
+        let Some(from) = self.sweep_from.take() else { return };
+        let (session, mut facts) = (self.session.as_ref().map(|open| open.nonce), self.facts.range(from..));
+        let step = facts.by_ref().take(FACTS_PER_STEP);
+        let stale = step.filter(|(_, fact)| session.is_none() || fact.session != session);
+        let stale = Vec::from_iter(stale.map(|(name, _)| name.clone()));
+        self.sweep_from = facts.next().map(|(name, _)| name.clone());
+        stale.into_iter().for_each(|name| self.set(name, None));
+        self.write_at.get_or_insert((port.time() + LAZY_DELAY, false));
+        if self.sweep_from.is_some() {
+            port.reached(port.time() + MILLISECOND);
+        }
+    }
+
+    fn set(&mut self, name: RecordKey, fact: Option<Fact>) {
+        let size = |fact: &Option<Fact>| fact.as_ref().map_or(0, |it| OVERHEAD + name.len() + it.value.len());
+        self.bytes += size(&fact);
+        let old = match fact {
+            Some(fact) => self.facts.insert(name.clone(), fact),
+            None => self.facts.remove(&name),
+        };
+        self.bytes -= size(&old);
+        self.unwritten.entry(name).or_insert(old.is_some());
+    }
+
+    fn write(&mut self, disk: &mut Disk, node: NodeId) {
+        if !self.trail.is_empty() {
+            self.last_write =
+                disk.write(Batch { audit: std::mem::take(&mut self.trail), ..Batch::default() });
+        }
+        for (name, is_on_disk) in std::mem::take(&mut self.unwritten) {
+            let value = match self.facts.get(&name) {
+                Some(fact) => Some(encode_secret(&(fact.position, Bytes::new(&fact.value)))),
+                None => name.is_empty().then(|| encode_secret(&(self.view, self.whole_at))),
+            };
+            if value.is_some() || is_on_disk {
+                self.last_write = disk.write_own([Record::Recorded(node).key(), name].concat(), value);
+            }
+        }
+    }
+
+    /// Returns whether there is more to do.
+    fn poll(&mut self, port: &mut Port, disk: &mut Disk, node: NodeId) -> bool {
+        self.sweep(port);
+        if let Some((_, is_urgent)) = self.write_at.take_if(|(at, _)| port.reached(*at)) {
+            if !planted::has(Bug::RecordInMemory) {
+                self.write(disk, node);
+            }
+            let open = self.session.iter_mut();
+            open.for_each(|open| open.unsynced.push_back((self.last_write, open.received, is_urgent)));
+        }
+        let Some(open) = &mut self.session else {
+            return self.write_at.is_some() || self.sweep_from.is_some();
+        };
+        let is_done = |(write, ..): &mut (u64, u64, bool)| disk.is_durable(*write);
+        let mut is_awaited = false;
+        while let Some((_, entry, is_urgent)) = open.unsynced.pop_front_if(is_done) {
+            (open.stored, is_awaited) = (entry, is_awaited || is_urgent);
+        }
+        if is_awaited {
+            open.answer(port, None);
+        }
+        self.sweep_from.is_some() || self.write_at.is_some() || !open.unsynced.is_empty()
+    }
+}
+
+impl Open {
+    fn answer(&self, port: &mut Port, lacks: Option<u64>) {
+        let Self { nonce, line, received, stored, .. } = *self;
+        send(
+            port,
+            line.machine,
+            Some(line.serial),
+            RecorderMessage::Recorded { nonce, received, stored, lacks },
+        );
+    }
+}
+
+/// No node can put an entry in this trail as if it were this node's own.
+fn is_sound_copy(entry: &AuditEntry) -> bool {
+    entry.event.original().is_some()
+}
+
+/// The node whose fact is stored under this key, and the fact's own name.
+fn split(key: &[u8]) -> Option<(NodeId, &[u8])> {
+    let (Record::Recorded(node), name) = postcard::take_from_bytes(key).ok()? else { return None };
+    Some((node, name))
+}

@@ -1,0 +1,274 @@
+//! An active run's session with its recorder: what it has sent, and what the recorder has confirmed and stored.
+//!
+//! What replies wait for goes first. A copy of all other facts follows, a part at a time, so a new recorder serves at once.
+
+use std::collections::VecDeque;
+
+use super::{PART_BYTES, repeat_at, send};
+use crate::env::REQUEST_DEADLINE;
+use crate::facts::{Fate, Ticket};
+use crate::journal::LAZY_DELAY;
+use crate::machine::api::Action;
+use crate::machine::port::Port;
+use crate::machine::replication::in_flight::TOO_SLOW;
+use crate::view::register::Member;
+use crate::wire::Place;
+use crate::wire::{self, Entry, Incarnation, Position, RecorderMessage};
+use crate::{MILLISECOND, Micros, Node, SECOND};
+
+/// While one confirmation is on its way, later replies gather for the next, for up to this long.
+const GATHER_FOR: Micros = MILLISECOND;
+/// They gather for longer if a round trip would otherwise hold more than this many, and leave no room for the next.
+const GATHERED_PER_ROUND_TRIP: Micros = MOST_UNCONFIRMED as Micros / 2;
+/// While there are calls, a recorder is asked at least this often. Its failure is then found before most have to wait.
+const BEAT: Micros = 25 * MILLISECOND;
+const BEATS_FOR: Micros = 2 * SECOND;
+/// A part of a copy is the deeds of up to this many keys.
+const KEYS_PER_PART: usize = 128;
+/// While there are calls, only so many of the trail's backlog share their line in each round trip.
+const BACKLOG_BESIDE_CALLS: usize = 8;
+/// Bounds what piles up for a recorder that is slow.
+const MOST_UNCONFIRMED: usize = 64;
+
+/// Word of a sync that takes this long is too late for any call.
+const TOO_LATE: Micros = REQUEST_DEADLINE - 20 * MILLISECOND;
+
+/// How far the copy has come.
+enum Copy {
+    /// It goes on from this key, once that entry has come.
+    From(Option<Place>, u64),
+    /// Every fact has been counted in. It ends once those that this ticket covers are withheld no more.
+    Ending(Ticket),
+    /// This entry ends it.
+    Sent(u64),
+}
+
+/// An urgent entry that the recorder has yet to store.
+struct Unstored {
+    number: u64,
+    sent_at: Micros,
+    /// Once it has come: when it would have been sent, had the line not held it up.
+    owed_since: Option<Micros>,
+    /// The last that it covers.
+    ticket: Ticket,
+}
+
+pub(in crate::machine) struct Session {
+    pub recorder: Member,
+    pub began: Micros,
+    nonce: u64,
+    /// Where it last answered.
+    line: Option<u64>,
+    sent: u64,
+    sent_at: Micros,
+    asked_at: Micros,
+    beats_until: Micros,
+    least_round_trip: Option<Micros>,
+    /// Each with its number and when it was first sent.
+    unconfirmed: VecDeque<(u64, Micros, Entry)>,
+    unstored: VecDeque<Unstored>,
+    last_ticket: Ticket,
+    /// How many urgent entries in a row were stored too late.
+    late_syncs: u32,
+    /// From when the last urgent entry was sent until word came that it was stored.
+    last_sync_took: Micros,
+    /// Word of a gap that it saw up to this entry is out of date.
+    resent_to: u64,
+    /// The last entry that is on its disk.
+    pub stored: u64,
+    /// The last entry that could take some of the trail's backlog. The next part waits until that has come.
+    backlog_part: u64,
+    copy: Copy,
+    /// Since when it has owed a confirmation, and given none.
+    pub silent_since: Option<Micros>,
+    /// It was still a member after this time, and has stored what this ticket covers.
+    pub confirmed: Option<Micros>,
+    pub stored_ticket: Ticket,
+}
+
+impl Session {
+    pub fn new(port: &mut Port, recorder: Member) -> Self {
+        let now = port.time();
+        Self {
+            recorder,
+            began: now,
+            nonce: port.random(),
+            line: None,
+            sent: 0,
+            sent_at: now,
+            asked_at: now,
+            beats_until: now + BEATS_FOR,
+            least_round_trip: None,
+            unconfirmed: VecDeque::new(),
+            unstored: VecDeque::new(),
+            last_ticket: Ticket::default(),
+            late_syncs: 0,
+            last_sync_took: 0,
+            resent_to: 0,
+            stored: 0,
+            backlog_part: 0,
+            copy: Copy::From(None, 0),
+            silent_since: None,
+            confirmed: None,
+            stored_ticket: Ticket::default(),
+        }
+    }
+
+    /// Whether the recorder's disk has every fact.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.copy, Copy::Sent(last) if last <= self.stored)
+    }
+
+    /// Whether its syncs keep coming too late because of its distance. A near one that is as late gets replaced.
+    pub fn is_too_far(&self, round_trip: Micros) -> bool {
+        self.late_syncs >= 2 && round_trip >= TOO_LATE - TOO_SLOW
+    }
+
+    /// How long a call can wait for something else first, and still have this recorder's answer in time.
+    pub fn time_to_spare(&self, round_trip: Micros) -> Micros {
+        TOO_LATE.saturating_sub(round_trip.max(self.last_sync_took))
+    }
+
+    /// Since when it has owed a sync. A line that is full is no fault of its disk.
+    pub fn syncing_since(&self) -> Option<Micros> {
+        self.unstored.front()?.owed_since
+    }
+
+    pub fn on_recorded(&mut self, port: &mut Port, view: Incarnation, line: u64, answer: RecorderMessage) {
+        let RecorderMessage::Recorded { nonce, received, stored, lacks } = answer else { return };
+        if nonce != self.nonce {
+            return;
+        }
+        (self.line, self.stored) = (Some(line), self.stored.max(stored.min(self.sent)));
+        while let Some((_, sent_at, _)) = self.unconfirmed.pop_front_if(|(number, ..)| *number <= received) {
+            self.confirmed = Some(sent_at);
+            self.least_round_trip = self.least_round_trip.into_iter().chain([port.time() - sent_at]).min();
+            self.silent_since = (!self.unconfirmed.is_empty()).then_some(port.time());
+        }
+        let unhindered = port.time().saturating_sub(self.least_round_trip.unwrap_or(0));
+        for it in self.unstored.iter_mut().take_while(|it| it.number <= received) {
+            it.owed_since.get_or_insert(unhindered);
+        }
+        while let Some(Unstored { sent_at, ticket, .. }) =
+            self.unstored.pop_front_if(|it| it.number <= stored)
+        {
+            self.stored_ticket = ticket;
+            self.last_sync_took = port.time() - sent_at;
+            self.late_syncs =
+                if self.last_sync_took >= TOO_LATE { self.late_syncs.saturating_add(1) } else { 0 };
+        }
+        if lacks > Some(self.resent_to) {
+            self.resent_to = self.sent;
+            for (number, _, entry) in &self.unconfirmed {
+                self.put(port, view, *number, Some(entry.clone()));
+            }
+        }
+    }
+
+    /// `wanted` is the time since which some reply needs a confirmation.
+    pub fn poll(
+        &mut self,
+        port: &mut Port,
+        (view, position): (Incarnation, Position),
+        node: &mut Node,
+        wanted: Option<Micros>,
+    ) {
+        let has_room = self.unconfirmed.len() < MOST_UNCONFIRMED;
+        let oldest = self.unconfirmed.front().map_or(u64::MAX, |(number, ..)| *number);
+        let mut has_part = false;
+        if let Copy::From(from, last_part) = self.copy
+            && has_room
+            && oldest > last_part
+        {
+            has_part = true;
+            self.copy = match node.tell_facts(from, KEYS_PER_PART) {
+                None => Copy::Ending(node.facts().ticket_for_withheld()),
+                rest => Copy::From(rest, last_part),
+            };
+        }
+        let copies = node.trail_copies();
+        port.out
+            .extend(copies.take_page_to_read().map(|(time_ms, from)| Action::ReadTrail { time_ms, from }));
+        let (has_entries, has_backlog, wants_sync) =
+            (copies.has_fresh(), copies.has_backlog(), copies.wants_sync());
+        // It says what it has stored only when it is asked.
+        let has_unstored = copies.has_unstored();
+        let facts = node.facts();
+        let has_changes = facts.has_changes() || has_entries;
+        let ticket = facts.released_ticket();
+        let ends_copy = has_room && matches!(self.copy, Copy::Ending(last) if last <= ticket);
+        let wants_sync = wants_sync || ticket > self.last_ticket && facts.fate(ticket) == Fate::Awaited;
+        let is_awaited =
+            wants_sync || wanted > Some(self.sent_at) || wanted == Some(self.sent_at) && has_changes;
+        if is_awaited {
+            self.beats_until = port.time() + BEATS_FOR;
+        }
+        let gather_for = GATHER_FOR.max(self.least_round_trip.unwrap_or(0) / GATHERED_PER_ROUND_TRIP);
+        let pause = match is_awaited {
+            true if self.unconfirmed.is_empty() => Some(port.lateness.spacing()),
+            true => Some(port.lateness.spacing().max(gather_for)),
+            false if self.unconfirmed.is_empty() && port.time() < self.beats_until => {
+                Some(port.patience(BEAT))
+            }
+            false if has_backlog && self.unconfirmed.is_empty() => Some(BEAT),
+            false => (has_changes || has_unstored).then_some(LAZY_DELAY),
+        };
+        if has_part || ends_copy || has_room && pause.is_some_and(|pause| port.reached(self.sent_at + pause))
+        {
+            let mut changes = facts.take_changes(PART_BYTES);
+            while facts.has_changes() {
+                let changes = std::mem::replace(&mut changes, facts.take_changes(PART_BYTES));
+                self.send(port, view, Entry { position, changes, ..Entry::default() });
+            }
+            let copies = node.trail_copies();
+            let mut most_older = 0;
+            if oldest > self.backlog_part {
+                self.backlog_part = self.sent + 1;
+                most_older =
+                    if port.time() < self.beats_until { BACKLOG_BESIDE_CALLS } else { KEYS_PER_PART };
+            }
+            let mut trail = copies.take(self.sent + 1, KEYS_PER_PART, most_older);
+            while copies.has_fresh() {
+                self.send(port, view, Entry { position, trail, ..Entry::default() });
+                trail = copies.take(self.sent + 1, KEYS_PER_PART, 0);
+            }
+            copies.on_sync_asked();
+            let is_urgent = wants_sync || ends_copy;
+            self.send(port, view, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms: 0 });
+            self.last_ticket = ticket;
+            let unstored = Unstored { number: self.sent, sent_at: port.time(), owed_since: None, ticket };
+            self.unstored.extend(wants_sync.then_some(unstored));
+        }
+        match &mut self.copy {
+            Copy::From(_, last_part) if has_part => *last_part = self.sent,
+            copy if ends_copy => *copy = Copy::Sent(self.sent),
+            _ => {}
+        }
+        let owed_since = self.silent_since.or(self.syncing_since());
+        if let Some(since) = owed_since.filter(|since| port.reached(repeat_at(*since, self.asked_at))) {
+            // The connection that it last answered on may have died unseen.
+            (self.line, self.resent_to, self.asked_at) =
+                (self.line.filter(|_| self.silent_since.is_none()), 0, port.time());
+            self.put(port, view, self.sent, None);
+            port.reached(repeat_at(since, self.asked_at));
+        }
+    }
+
+    fn send(&mut self, port: &mut Port, view: Incarnation, mut entry: Entry) {
+        if !entry.trail.is_empty() {
+            entry.unix_ms = port.now.unix_ms;
+        }
+        (self.sent, self.sent_at) = (self.sent + 1, port.time());
+        if self.silent_since.is_none() {
+            (self.silent_since, self.asked_at) = (Some(self.sent_at), self.sent_at);
+        }
+        self.put(port, view, self.sent, Some(entry.clone()));
+        self.unconfirmed.push_back((self.sent, self.sent_at, entry));
+    }
+
+    fn put(&self, port: &mut Port, view: Incarnation, number: u64, entry: Option<Entry>) {
+        let session =
+            wire::Session { view, recorder: self.recorder.run, number: self.began, nonce: self.nonce };
+        send(port, self.recorder.machine, self.line, RecorderMessage::Record { session, number, entry });
+    }
+}

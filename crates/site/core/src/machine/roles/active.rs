@@ -1,0 +1,826 @@
+//! The active machine's role: runs the node, and lets its commits and replies count only once every
+//! member of the view has them.
+
+use super::choice::Recorder;
+use super::fence::Fence;
+use super::term::Term;
+use super::waiting::{LAST_RESORT, PATIENCE};
+use crate::env::Env;
+use crate::facts::Ticket;
+use crate::journal::decode;
+use crate::machine::api::Action;
+use crate::machine::election::Plan;
+use crate::machine::health::lag::Lag;
+use crate::machine::health::reach::ANSWER_WITHIN;
+use crate::machine::messages::{Call, Candidate, Follow, Order, ToPartner};
+use crate::machine::parts::{LATELY, Parts};
+use crate::machine::port::Port;
+use crate::machine::replication::disk::{DISK_HANG, DISK_LAG};
+use crate::machine::replication::in_flight::{InFlight, TOO_SLOW};
+use crate::machine::replication::standby::{FIRST_MARK, Mark, Standby};
+use crate::planted::{self, Bug};
+use crate::quorum::list_hash;
+use crate::succession::{Aim, Keeping};
+use crate::tenure::Second;
+use crate::view::register::Member;
+use crate::wire::{Incarnation, MachineMessage, Position};
+use crate::{
+    Batch, DamagedRecord, Denied, Grade, HAND_OVER_WITHIN, Input, MILLISECOND, Micros, Node, NodeId, Output,
+    Refusal, RequestId, SECOND,
+};
+
+/// Shorter than the standby's patience, so that a cut between two that are serving costs no takeover.
+const SILENCE: Micros = 48 * MILLISECOND;
+/// A standby that is hearing beats takes over no sooner than this after it speaks.
+const SURE_FOR: Micros = 50 * MILLISECOND;
+const ASK_LAGGARD_AFTER: Micros = 10 * MILLISECOND;
+/// A partner whose disk has lagged must keep up for this long before commits wait for it again.
+const PROBATION: Micros = SECOND;
+/// An operator's command that was cut short leaves the node without cover for no longer.
+const STAND_ALONE_FOR: Micros = 60 * SECOND;
+/// What the witnesses have shown of their disks counts for this long.
+const PROBE_LASTS: Micros = SECOND;
+const ADMITTED_WITHIN: Micros = 50 * MILLISECOND;
+/// An orderly hand-over waits no longer for the replies that are under way.
+const DRAIN_FOR: Micros = 30 * MILLISECOND;
+const KEYS_PER_ORDER: usize = 4096;
+const DECLARE_EVERY: Micros = 500 * MILLISECOND;
+
+/// A commit that the node waits for.
+#[derive(Clone, Copy)]
+struct Commit {
+    /// [`u64::MAX`] while it is [held](Held).
+    write: u64,
+    mark: Mark,
+    position: Position,
+    /// The last that was drawn before it.
+    ticket: Ticket,
+    began: Micros,
+    /// When this disk was found to have it, and when the partner's was.
+    stored_here: Option<Micros>,
+    stored_there: Option<Micros>,
+}
+
+/// A commit that this machine's disk gets only once the standby has it, or is no member.
+///
+/// An heir issues the keys that its own disk pledges. If that is then lost, this one leads, and must not say that they are
+/// finished or another pair's. The standby's sync takes as long as both steps here, so no call waits longer.
+struct Held {
+    batch: Batch,
+    /// `None` if this session has yet to be sent it.
+    mark: Option<Mark>,
+}
+
+/// What the active machine wants of its partner. Commits wait for that in every state but the first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Partner {
+    /// No view that may be chosen names it. It may be catching up.
+    Out,
+    /// Once it has stored this, it has all that was done without it.
+    Joining(Mark),
+    /// It has every commit that the node has acted on, and a view names it or is to.
+    InStep,
+    /// Since then, a view without it has been wanted.
+    Dropping(Micros),
+}
+
+pub(in crate::machine) struct Active {
+    /// What its peers know it by.
+    pub incarnation: Incarnation,
+    /// `None` until a view admits it. Before that it only relays, and only if no other machine can be running the node.
+    term: Option<Term>,
+    /// An operator has said that the partner has stopped, and that has not been heard since.
+    pub has_word: bool,
+    /// It starts once every member holds its records.
+    pub node: Option<Node>,
+    /// What peers have sent a node that is about to be admitted, and until when that is kept from it. A peer with an old
+    /// disk would otherwise find their reserve still frozen, and discard it.
+    unread: Option<(Micros, Vec<Input>)>,
+    /// See [`Waiting::is_heir`](super::waiting::Waiting::is_heir).
+    is_heir: bool,
+    partner: Partner,
+    standby: Option<Standby>,
+    pub recorder: Recorder,
+    /// A session that the partner never confirmed, and until when its offers must not hold up a claim.
+    unheard: Option<(u64, Micros)>,
+    stands_alone_until: Micros,
+    hands_over_until: Micros,
+    /// It is about to hand over, and leaves new calls to its successor.
+    drains_since: Option<Micros>,
+    /// The partner's among those.
+    left_to_partner: Vec<Call>,
+    fence: Fence,
+    /// When it began to find out whether the witnesses could store a successor's view.
+    probed_at: Option<Micros>,
+    commits: InFlight<Commit>,
+    /// It is the newest of those.
+    held: Option<Held>,
+    /// What this disk holds and the partner's does not, when its commit began, and when it ended here.
+    partner_behind: Option<(Mark, Micros, Micros)>,
+    /// How many writes the partner's disk has ended, and since when.
+    partner_synced: (u64, Micros),
+    own_behind_since: Option<Micros>,
+    lag: Lag,
+    probation_until: Micros,
+    /// The first of the calls that the node has not been given.
+    withheld_from: Option<RequestId>,
+    /// Calls whose peer is silent, and that the partner may be about to serve.
+    unreached: Vec<RequestId>,
+    next_declaration: Micros,
+    /// The stocks whose size the standby wants to know.
+    asked: Vec<(NodeId, Grade)>,
+    outputs: Vec<Output>,
+}
+
+impl Active {
+    pub fn new(parts: &mut Parts, is_heir: bool) -> Self {
+        parts.incarnations = parts.election.view().name.number.max(parts.incarnations + 1);
+        let incarnation = Incarnation { number: parts.incarnations, nonce: parts.port.run };
+        parts.replaced.begin(incarnation);
+        let term = parts.election.has_won().then(|| Term::begin(parts));
+        let has_standby = term.is_some() && parts.election.possible_standby().is_some();
+        Self {
+            incarnation,
+            unread: term.is_none().then(|| (parts.port.time() + ADMITTED_WITHIN, Vec::new())),
+            term,
+            has_word: false,
+            is_heir,
+            partner: if has_standby { Partner::Joining(FIRST_MARK) } else { Partner::Out },
+            probed_at: None,
+            unheard: None,
+            stands_alone_until: 0,
+            hands_over_until: 0,
+            drains_since: None,
+            left_to_partner: Vec::new(),
+            node: None,
+            standby: None,
+            recorder: Recorder::default(),
+            asked: Vec::new(),
+            fence: Fence::default(),
+            commits: InFlight::default(),
+            held: None,
+            partner_behind: None,
+            partner_synced: (0, 0),
+            own_behind_since: None,
+            lag: Lag::default(),
+            probation_until: 0,
+            withheld_from: None,
+            unreached: Vec::new(),
+            next_declaration: 0,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Whether nothing waits for the partner.
+    pub fn is_alone(&self) -> bool {
+        self.partner == Partner::Out
+    }
+
+    pub fn is_committing(&self) -> bool {
+        !self.commits.is_empty()
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.term.is_some()
+    }
+
+    /// The last view that a recovery had ended when this run was admitted. It has every fact that is left of that.
+    pub fn recovered_view(&self) -> Option<Incarnation> {
+        self.term.as_ref()?.recovered_view()
+    }
+
+    /// Whether replies can leave.
+    pub fn is_serving(&self) -> bool {
+        self.node.is_some() && (self.is_alone() || self.standby.is_some())
+    }
+
+    /// Whether the node has long waited for a commit, at either disk.
+    pub fn has_hung(&self, now: Micros) -> bool {
+        self.commits.busy_since().is_some_and(|began| now >= began + DISK_HANG)
+            || self.node.as_ref().is_some_and(Node::are_commits_too_slow)
+    }
+
+    /// Whether the partner is a member, and has every commit that the node has acted on.
+    pub fn is_in_step(&self, parts: &Parts) -> bool {
+        self.standby.is_some()
+            && self.partner == Partner::InStep
+            && !parts.election.view().standbys.is_empty()
+    }
+
+    pub fn standbys_line(&self) -> Option<u64> {
+        self.standby.as_ref().map(|standby| standby.line)
+    }
+
+    pub fn is_covered(&self, parts: &Parts) -> bool {
+        let could_either_win = self.partner_could_win() && parts.election.could_win(&parts.port);
+        self.node.is_some() && self.is_in_step(parts) && could_either_win
+    }
+
+    pub fn stand_alone(&mut self, now: Micros, is_wanted: bool) {
+        self.stands_alone_until = if is_wanted { now + STAND_ALONE_FOR } else { 0 };
+    }
+
+    pub fn hand_over(&mut self, now: Micros) {
+        self.hands_over_until = now + HAND_OVER_WITHIN;
+    }
+
+    pub fn give(&mut self, parts: &Parts, input: Input) {
+        match (&mut self.unread, &mut self.node) {
+            (Some((_, unread)), _) if matches!(input, Input::Message { .. }) => unread.push(input),
+            (_, Some(node)) => node.handle(parts.port.now, input),
+            (_, None) => {}
+        }
+    }
+
+    /// Whether it is too soon for the partner to have taken over.
+    fn is_sure(&self, parts: &Parts) -> bool {
+        self.is_backed(parts, SURE_FOR)
+    }
+
+    /// Whether it has been admitted, and is alone or has heard its standby `within` this time.
+    fn is_backed(&self, parts: &Parts, within: Micros) -> bool {
+        let is_heard = |standby: &Standby| parts.port.time() < standby.heard + within;
+        self.is_admitted() && (self.is_alone() || self.standby.as_ref().is_some_and(is_heard))
+    }
+
+    /// A node that may have been replaced is asked for no keys. It would store them for a retry, under IDs
+    /// below its successor's. Nor does one that cannot reply hand any over, which it would enter in the trail.
+    pub fn on_call(&mut self, parts: &Parts, call: Call) {
+        let within = if let Call::Issue(..) = call { SURE_FOR } else { parts.port.patience(PATIENCE) };
+        match call {
+            Call::Issue(id, _) | Call::Collect(id, _)
+                if self.node.is_some()
+                    && (!self.is_backed(parts, within)
+                        || self.withheld_from.is_some()
+                        || self.drains_since.is_some()) =>
+            {
+                self.withheld_from.get_or_insert(id);
+            }
+            _ => self.give(parts, call.into_input()),
+        }
+    }
+
+    pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) {
+        let now = parts.port.time();
+        let is_deaf = |(session, until)| session == candidate.session && now < until;
+        if self.standby.as_ref().is_some_and(|standby| standby.session == candidate.session)
+            || self.unheard.is_some_and(is_deaf) && !self.is_alone()
+            || !self.is_admitted()
+        {
+            return;
+        }
+        if self.standby.as_ref().is_some_and(|standby| standby.run == candidate.run) {
+            self.end_session();
+        }
+        self.declare(parts, Some(line));
+        // Only the run that the view names can say that it has not taken over. Any other waits until that is dropped.
+        let is_welcome = parts.election.possible_standby().is_none_or(|member| member.run == candidate.run)
+            || planted::has(Bug::ResumeAfterTakeover);
+        if self.standby.is_none() && is_welcome && parts.port.has_partner() {
+            let is_same = candidate.disk == parts.disk.place && !candidate.disk.has_more;
+            self.standby = Some(Standby::new(&mut parts.port, line, candidate, !is_same));
+            self.partner_behind = Some((FIRST_MARK, now, now));
+        }
+    }
+
+    pub fn on_follow(&mut self, port: &mut Port, follow: Follow) {
+        if self.standby.is_none() {
+            // A partner that was held up still says which replies came too late for their callers.
+            let calls = follow.calls.iter().filter_map(|call| decode(call.expose()));
+            self.fence.for_node.extend(calls.filter(|call| matches!(call, Call::Replied { .. })));
+        }
+        let Some(standby) = self.standby.as_mut().filter(|standby| standby.nonce == follow.nonce) else {
+            return;
+        };
+        if !standby.on_follow(port, &follow) {
+            return self.end_session();
+        }
+        for call in follow.calls.iter().filter_map(|call| decode(call.expose())) {
+            if let Call::Expect { node, grade, .. } = call {
+                self.asked.push((node, grade));
+            }
+            match call {
+                Call::Issue(..) | Call::Collect(..) if self.drains_since.is_some() => {
+                    self.left_to_partner.push(call)
+                }
+                _ => self.fence.on_passed(call),
+            }
+        }
+    }
+
+    pub fn standbys_run(&self) -> Option<crate::wire::RunId> {
+        self.standby.as_ref().map(|standby| standby.run)
+    }
+
+    /// Asks the standby for a sign of life. Returns whether there is one.
+    pub fn ask_standby(&mut self) -> bool {
+        self.standby.as_mut().map(Standby::mark).is_some()
+    }
+
+    pub fn end_session(&mut self) {
+        (self.standby, self.partner_behind) = (None, None);
+        if let Partner::Joining(_) | Partner::InStep = self.partner {
+            self.partner = Partner::Joining(FIRST_MARK);
+        }
+        self.commits.iter_mut().for_each(|commit| (commit.mark, commit.stored_there) = (FIRST_MARK, None));
+        self.held.iter_mut().for_each(|held| held.mark = None);
+        self.left_to_partner.clear();
+        self.fence.on_session_ended();
+    }
+
+    fn declare(&self, parts: &mut Parts, line: Option<u64>) {
+        parts.port.tell_partner(line, &ToPartner::Active(parts.election.view().clone().into()));
+    }
+
+    pub fn announcement(&self, answers: u64) -> Option<MachineMessage> {
+        self.node.as_ref().map(|_| MachineMessage::Here {
+            incarnation: self.incarnation,
+            is_waiting: false,
+            answers,
+        })
+    }
+
+    pub fn start_node(&mut self, parts: &mut Parts) -> Result<(), DamagedRecord> {
+        let is_shared = self.standby.as_ref().is_some_and(|standby| standby.synced >= FIRST_MARK);
+        if self.node.is_none() && (is_shared || self.is_alone()) {
+            let start = parts.disk.for_node(parts.port.config.id, parts.port.has_partner())?;
+            let Some((ledger, stored)) = start else { return Ok(()) };
+            let mut env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
+            env.tenure.set_memos(parts.election.view().recorders.memos);
+            let mut node = Node::start(env, ledger, stored)?;
+            node.inherit(std::mem::take(&mut parts.unissued), self.is_heir);
+            self.term.iter_mut().for_each(|term| term.tell(parts, &mut node));
+            self.node = Some(node);
+            for call in Vec::from_iter(parts.calls.unanswered(parts.port.time())) {
+                match self.is_admitted() {
+                    true => self.give(parts, call.into_input()),
+                    false => self.on_call(parts, call),
+                }
+            }
+            parts.peer_table.renew_trust(parts.port.time());
+            self.announcement(0)
+                .into_iter()
+                .for_each(|here| parts.peer_table.tell_connected(&mut parts.port, here));
+        }
+        Ok(())
+    }
+
+    /// Returns false if this incarnation must end.
+    pub fn poll(&mut self, parts: &mut Parts) -> bool {
+        let is_replaced = parts.replaced.is_replaced && !planted::has(Bug::ServeWhenReplaced);
+        if self.term.is_none() && parts.election.has_won() {
+            self.term = Some(Term::begin(parts));
+        }
+        self.release_held(parts);
+        self.note_stored(parts);
+        let holds_node = match &self.term {
+            // The witnesses may have forgotten that its partner has led since, so its memory is no better than its disk.
+            Some(_) if parts.election.is_forgotten(&parts.port) => false,
+            Some(term) => parts.is_active(parts.port.run) && term.recovery == parts.election.view().recovery,
+            None => parts.has_one_machine() || self.has_word,
+        };
+        if is_replaced || parts.port.is_shut_out() || !holds_node || self.should_give_way(parts) {
+            return false;
+        }
+        if let Some((term, node)) = self.term.as_mut().zip(self.node.as_mut()) {
+            term.tell(parts, node);
+        }
+        let unread = self.unread.take_if(|(until, _)| self.term.is_some() || parts.port.reached(*until));
+        unread.into_iter().flat_map(|(_, inputs)| inputs).for_each(|input| self.give(parts, input));
+        self.review_partner(parts);
+        self.release_held(parts);
+        // A partner of a later release may have stored what this one cannot read.
+        if self.start_node(parts).is_err() {
+            parts.disk.is_unreadable = true;
+            return false;
+        }
+        let silent_since = self.standby.as_ref().and_then(|standby| standby.silent_since);
+        if !self.is_sure(parts) {
+            let wants_word = self.withheld_from.is_some() && silent_since.is_none();
+            self.standby.iter_mut().filter(|_| wants_word).for_each(|standby| _ = standby.mark());
+        } else if let Some(first) = self.withheld_from.take_if(|_| self.drains_since.is_none()) {
+            let is_withheld =
+                |call: &Call| matches!(call, Call::Issue(id, _) | Call::Collect(id, _) if *id >= first);
+            parts
+                .calls
+                .unanswered(parts.port.time())
+                .filter(is_withheld)
+                .for_each(|call| self.give(parts, call.into_input()));
+        }
+        self.run_node(parts);
+        if self.drains_since.is_some() && !self.has_replies() {
+            parts.port.reached(parts.port.time() + 1);
+        }
+        match self.plan(parts) {
+            Some(plan) => parts.election.seek(&mut parts.port, plan),
+            None => parts.election.rest(),
+        }
+        if let Some(node) = &mut self.node {
+            parts.reach.doubt(&mut parts.port, &parts.peer_table, node.take_probed());
+        }
+        let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
+        let (is_covered, has_hung) = (self.is_covered(parts), self.has_hung(parts.port.time()));
+        if let Some(standby) = &mut self.standby {
+            (standby.is_ready, standby.is_covered, standby.has_hung) = (is_ready, is_covered, has_hung);
+            standby.is_rejoining = parts.notes.is_rejoining(&parts.port);
+            let is_unsure = self.node.as_ref().is_some_and(Node::may_have_been_recovered);
+            for (destination, grade) in self.asked.drain(..).filter(|_| !is_unsure) {
+                let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
+                standby.push(&mut parts.port, Order::Stock(destination, grade, bytes));
+            }
+            // A part of the copy would undo a commit that the standby has been sent, and that this disk lacks.
+            let is_behind = self.held.as_ref().is_some_and(|held| held.mark.is_some());
+            standby.flush(&mut parts.port, parts.disk.records().filter(|_| !is_behind));
+        } else if parts.port.has_partner() && parts.port.is_due(&mut self.next_declaration, DECLARE_EVERY) {
+            self.declare(parts, None);
+        }
+        true
+    }
+
+    /// Ends the incarnation. Its last writes and unissued keys go to the partner, which starts from them.
+    pub fn stop(&mut self, parts: &mut Parts) {
+        let Some(node) = self.node.take() else { return };
+        let cleared = node.status().alarms.into_iter().map(|alarm| Action::Node(Output::Alarm(alarm, false)));
+        parts.port.out.extend(cleared);
+        let (batch, counts, unissued, ledger) = node.stop(self.is_in_step(parts));
+        parts.disk.preload.discard(ledger);
+        // A standby that lacks a commit must be sent no later one.
+        if self.held.as_ref().is_some_and(|held| held.mark.is_none()) {
+            self.standby = None;
+        }
+        self.write(parts, batch);
+        // A partner that has taken over unheard lacks the last commits, and counts those keys itself.
+        if self.is_alone() || self.standby.is_some() {
+            parts.port.out.extend(counts.into_iter().map(|count| Action::Node(Output::Count(count))));
+        }
+        if let Some(Held { batch, .. }) = self.held.take() {
+            parts.disk.write(Batch { writes: Vec::new(), ..batch });
+        }
+        if let Some(standby) = &mut self.standby {
+            for keys in unissued.chunks(KEYS_PER_ORDER) {
+                standby.push(&mut parts.port, Order::Unissued(keys.to_vec()));
+            }
+            standby.flush(&mut parts.port, None);
+        }
+        parts.peer_table.tell_connected(&mut parts.port, MachineMessage::Vacated(self.incarnation));
+    }
+
+    /// The next view, if it wants one now.
+    fn plan(&self, parts: &mut Parts) -> Option<Plan> {
+        let Some(term) = &self.term else {
+            let (has_word, keeping) = (self.has_word, Recorder::for_newcomer(parts, false));
+            let aim = Aim::Lead { disk: parts.disk.place, in_doubt: has_word };
+            let plan = Plan { aim, standby: None, keeping, may_change_list: true, has_word };
+            return (self.node.is_some() && parts.has_recalled(has_word, false)).then_some(plan);
+        };
+        let member = parts.election.view().standbys.first().copied();
+        let standby = match (self.partner, &self.standby) {
+            (Partner::Dropping(since), _) if !may_drop_partner(parts, since) => return None,
+            (Partner::Dropping(_) | Partner::Out, _) => None,
+            (Partner::InStep, Some(it)) => Some(Member { machine: parts.port.me().partner(), run: it.run }),
+            _ => member,
+        };
+        let (keeping, is_recorder_due) =
+            match (standby, self.recorder.plan(parts, self.node.as_ref(), term.position())) {
+                // Both machines may yet go back to disks from before a key, so its wrap stays where it is until it ends.
+                (Some(_), (keeping, _)) if keeping.guard.is_none() && !self.recorder.joins_standby(parts) => {
+                    let has_no_wraps = self.node.as_ref().is_some_and(|node| !node.has_wraps());
+                    let is_whole = term.has_begun() && standby == member && has_no_wraps;
+                    let has_former = !parts.election.view().recorders.former.is_empty();
+                    (Keeping { recorder: None, is_whole, ..keeping }, is_whole && has_former)
+                }
+                // This recorder has been sent no token or wrap that both disks lack, so no takeover is to wait for it.
+                (Some(_), (keeping, is_due)) if !self.recorder.is_guarded(parts) && standby == member => {
+                    (Keeping { position: term.before_reached(), ..keeping }, is_due)
+                }
+                (_, plan) => plan,
+            };
+        let Parts { port, election, .. } = parts;
+        // A machine that has been restored with old settings does not undo a change while its partner is there.
+        let may_change_list = match &self.standby {
+            Some(standby) => standby.wanted == list_hash(&port.config.witnesses),
+            None => self.is_alone(),
+        };
+        let floor = self.node.as_ref().and_then(Node::wanted_serials);
+        let is_wanted = election.is_seeking()
+            || standby != member
+            || standby != election.possible_standby()
+            || is_recorder_due
+            || keeping.guard != election.view().recorders.guard
+            || election.may_change_recorder()
+            || floor.is_some()
+            || keeping.mask_epoch > election.view().mask_epoch
+            || term.wants_base()
+            || election.is_outdated(port, may_change_list)
+            || self
+                .probed_at
+                .is_some_and(|at| port.time() < at + PROBE_LASTS && !election.has_stored_since(at));
+        is_wanted.then(|| Plan { aim: term.aim(floor), standby, keeping, may_change_list, has_word: false })
+    }
+
+    /// Whether the witnesses have just shown that they could store a successor's view. If not, they are asked.
+    fn could_be_succeeded(&mut self, parts: &Parts) -> bool {
+        let now = parts.port.time();
+        self.probed_at.take_if(|at| now >= *at + PROBE_LASTS);
+        parts.election.has_stored_since(*self.probed_at.get_or_insert(now))
+    }
+
+    fn partner_could_win(&self) -> bool {
+        self.standby.as_ref().is_some_and(|standby| standby.could_win)
+    }
+
+    /// The disks are compared by the oldest commit, which one of them may have stored long before its turn.
+    fn note_stored(&mut self, parts: &Parts) {
+        let (now, synced) = (parts.port.time(), self.standby.as_ref().map_or(0, |it| it.synced));
+        for commit in self.commits.iter_mut() {
+            commit.stored_here = commit.stored_here.or(parts.disk.is_durable(commit.write).then_some(now));
+            commit.stored_there = (synced >= commit.mark).then(|| commit.stored_there.unwrap_or(now));
+        }
+    }
+
+    /// Whether the partner would serve better: this disk has stalled, this process or its certificate is about to end,
+    /// or it reaches more of the network.
+    fn should_give_way(&mut self, parts: &mut Parts) -> bool {
+        let (now, could) = (parts.port.time(), self.is_in_step(parts) && self.partner_could_win());
+        let behind_since = match self.node {
+            Some(_) => {
+                self.commits.oldest().and_then(|(_, it)| it.stored_there.filter(|_| it.stored_here.is_none()))
+            }
+            None => parts.disk.busy_since().map(|_| self.own_behind_since.unwrap_or(now)),
+        };
+        if let Some((since, began)) =
+            self.own_behind_since.zip(self.commits.busy_since()).filter(|_| behind_since.is_none())
+        {
+            self.lag.note(
+                now,
+                parts.port.machines.side,
+                now - began..=now - began,
+                since.saturating_sub(began),
+            );
+        }
+        self.own_behind_since = behind_since;
+        // The partner may only have asked longer ago, so both ask again.
+        if could && !parts.election.could_win(&parts.port) {
+            parts.election.lapsed(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
+        }
+        let is_asked = now < self.hands_over_until && could;
+        let is_orderly = is_asked && self.could_be_succeeded(parts)
+            || could && (self.drains_since.is_some() || parts.port.is_expiring || parts.port.is_stopping);
+        if !is_orderly {
+            self.drains_since = None;
+            self.left_to_partner.drain(..).for_each(|call| self.fence.on_passed(call));
+        }
+        is_orderly && self.has_drained(&mut parts.port)
+            || could
+                && (self.has_stalled(parts) || parts.reach.is_outdone(&mut parts.port, &parts.peer_table))
+    }
+
+    /// The successor would give other keys to a call whose reply is under way, and the trail would say that it had both.
+    fn has_drained(&mut self, port: &mut Port) -> bool {
+        let since = *self.drains_since.get_or_insert(port.time());
+        // A process that is stopping ends soon, however late it runs.
+        !self.has_replies()
+            || port.is_stopping && port.reached(since + DRAIN_FOR)
+            || port.has_waited_until(since + port.patience(DRAIN_FOR))
+    }
+
+    /// Whether a machine that is stopping leaves its hand-over to a later poll.
+    pub fn must_drain(&self) -> bool {
+        self.has_replies() && self.partner_could_win()
+    }
+
+    fn has_replies(&self) -> bool {
+        self.fence.has_replies() || self.node.as_ref().is_some_and(Node::has_replies)
+    }
+
+    /// Whether this disk is too far behind the partner's. One that is only slowish still serves some calls, which is
+    /// better than none from a successor that gets no lease. The witnesses are asked in time to have answered.
+    fn has_stalled(&mut self, parts: &mut Parts) -> bool {
+        let Some(since) = self.own_behind_since else { return false };
+        let began = self.commits.busy_since().map_or(since, |began| began.min(since));
+        // The commit may have queued behind a note.
+        let busy_since = parts.disk.busy_since().unwrap_or(began);
+        let has_taken = |port: &mut Port, time| port.has_waited_until(busy_since + port.patience(time));
+        let (other, allowed) =
+            (since - began, self.lag.time_allowed(parts.port.machines.side, since - began));
+        let holds_on = self.node.as_ref().is_some_and(Node::needs_lease)
+            && has_taken(&mut parts.port, allowed / 2)
+            && !self.could_be_succeeded(parts);
+        has_taken(&mut parts.port, if holds_on { other + DISK_LAG } else { allowed })
+    }
+
+    /// Moves between being alone and being in step.
+    fn review_partner(&mut self, parts: &mut Parts) {
+        let now = parts.port.time();
+        let silent_since = self.standby.as_ref().and_then(|standby| standby.silent_since);
+        // Nothing waits for a lone machine's standby, which may be busy with its copy.
+        let silence = if self.is_alone() { PATIENCE } else { SILENCE };
+        if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence)))
+            || (self.standby.is_some() && !parts.port.has_partner())
+        {
+            let unheard = self.standby.as_ref().filter(|standby| standby.confirmed == 0);
+            self.unheard = unheard.map(|standby| (standby.session, now + PATIENCE));
+            self.end_session();
+        } else if silent_since
+            .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence - ANSWER_WITHIN)))
+        {
+            parts.miss_partner();
+        }
+        let synced = self.standby.as_ref().map_or(0, |standby| standby.synced);
+        let there = parts.port.machines.side.other();
+        if let Some((_, began, ended)) = self.partner_behind.take_if(|(mark, ..)| synced >= *mark) {
+            self.lag.note(now, there, now - self.partner_synced.1.max(began)..=now - began, ended - began);
+        }
+        if let Some((began, &Commit { mark, stored_here: Some(ended), .. })) = self.commits.oldest()
+            && synced < mark
+        {
+            self.partner_behind.get_or_insert((mark, began, ended));
+        }
+        // A standby that has gone is found out sooner than one whose disk is slow.
+        if let Some(((.., since), standby)) = self.partner_behind.zip(self.standby.as_mut())
+            && standby.heard <= since
+            && standby.silent_since.is_none()
+            && parts.port.reached(since + parts.port.patience(ASK_LAGGARD_AFTER))
+        {
+            standby.mark();
+        }
+        let writes = self.standby.as_ref().map_or(0, |standby| standby.writes);
+        if self.partner_synced.0 != writes {
+            self.partner_synced = (writes, now);
+        }
+        // A commit may have queued there behind one other sync: of a note, or of commits that did not wait for it.
+        let lags = self.partner_behind.is_some_and(|(_, began, ended)| {
+            let began_there = self.partner_synced.1.clamp(began, ended + DISK_LAG);
+            parts.port.has_waited_until(
+                began_there + parts.port.patience(self.lag.time_allowed(there, ended - began)),
+            )
+        });
+        if lags && synced > 0 {
+            self.probation_until = now + PROBATION;
+        }
+        let stands_alone = !parts.port.reached(self.stands_alone_until) && !parts.port.is_stopping;
+        let is_on_probation = now < self.probation_until && !parts.port.is_stopping;
+        // A claim takes a sync, during which a disk that is only just too slow catches up.
+        let is_claiming = is_on_probation && !self.is_alone() && parts.election.could_win(&parts.port);
+        // It would wait for nothing, while no view can name the partner.
+        let is_too_soon = synced == 0 || is_on_probation || parts.election.is_overdue(now);
+        let may_be_named = self.is_admitted() && parts.election.possible_standby().is_some();
+        self.partner =
+            match (self.standby.as_mut().filter(|_| !lags && !stands_alone && !is_claiming), self.partner) {
+                (None, _) | (_, Partner::Dropping(_)) if !may_be_named => Partner::Out,
+                (None, Partner::Dropping(since)) => Partner::Dropping(since),
+                (None, _) => {
+                    parts.election.ask_now(&parts.port);
+                    Partner::Dropping(now)
+                }
+                (Some(_), _) if planted::has(Bug::JoinBehind) => Partner::InStep,
+                (Some(_), Partner::Out) if is_too_soon => Partner::Out,
+                (Some(standby), Partner::Out | Partner::Dropping(_)) => Partner::Joining(standby.mark()),
+                (Some(_), Partner::Joining(mark)) if synced < mark => Partner::Joining(mark),
+                (Some(_), _) => Partner::InStep,
+            };
+        assert!(!(self.is_alone() && may_be_named), "invariant 2: a commit waits for every possible member");
+    }
+
+    fn run_node(&mut self, parts: &mut Parts) {
+        for id in std::mem::take(&mut self.unreached) {
+            self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::PeerUnreachable))));
+        }
+        let synced = self.standby.as_ref().map_or(0, |standby| standby.synced);
+        let needs_partner = !self.is_alone() && !planted::has(Bug::CommitToOneDisk);
+        let is_done = |commit: &Commit| {
+            parts.disk.is_durable(commit.write) && (!needs_partner || synced >= commit.mark)
+        };
+        while let Some(commit) = self.commits.end_oldest_if(parts.port.time(), is_done) {
+            self.term.iter_mut().for_each(|term| term.on_stored(commit.position));
+            if needs_partner || planted::has(Bug::CommitToOneDisk) {
+                self.recorder.on_stored_at_standby(commit.began, commit.ticket);
+            }
+            self.give(parts, Input::Synced);
+        }
+        let (mut outputs, is_alone) = (std::mem::take(&mut self.outputs), self.is_alone());
+        let is_in_step = self.is_in_step(parts);
+        while let Some(node) = &mut self.node {
+            self.fence
+                .for_node
+                .drain(..)
+                .map(Call::into_input)
+                .for_each(|input| node.handle(parts.port.now, input));
+            if self.term.is_some() {
+                self.recorder.tell(parts, node, is_in_step);
+            }
+            let view = parts.election.view();
+            let is_guarded = self.recorder.is_guarded(parts) && !planted::has(Bug::ServeUnguarded);
+            node.set_guarded(is_guarded);
+            let second = if !view.standbys.is_empty() && !is_alone && !is_guarded {
+                Second::Standby
+            } else if view.witnesses.is_empty() {
+                Second::Impossible
+            } else if self.recorder.is_at_hand(parts) {
+                Second::Recorder
+            } else {
+                Second::Lacking
+            };
+            self.recorder.fall_back_on_standby(parts, node, second == Second::Standby);
+            node.set_cover(second, !is_alone, parts.port.time() < self.stands_alone_until);
+            parts.replaced.set_witnesses(parts.election.witnesses());
+            node.hold_commit(self.held.is_some() || !may_commit(parts, &self.commits));
+            node.set_slack(parts.port.lateness.round_trip());
+            if parts.port.is_stopping {
+                node.on_stopping();
+            }
+            node.poll(parts.port.now, &mut outputs);
+            if let Some(term) = &self.term {
+                self.recorder.send(parts, node, term.position());
+            }
+            parts.port.wake = parts.port.wake.min(node.wake_at());
+            outputs.drain(..).for_each(|output| self.perform(parts, output));
+            self.fence.release(parts, self.standby.as_mut(), is_alone);
+            if self.fence.for_node.is_empty() {
+                break;
+            }
+        }
+        self.outputs = outputs;
+    }
+
+    fn perform(&mut self, parts: &mut Parts, output: Output) {
+        match output {
+            Output::Send { to, bytes } => {
+                let is_alone = self.is_alone();
+                self.fence.send(parts, self.standby.as_mut(), is_alone, to, bytes)
+            }
+            Output::Commit(batch) => self.write(parts, batch),
+            Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
+                self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
+            }
+            Output::Reply(id, Err(Denied::Refused(Refusal::PeerUnreachable)))
+                if parts.reach.may_be_outdone(&mut parts.port) =>
+            {
+                self.unreached.push(id)
+            }
+            Output::Reply(id, reply) => {
+                self.standby.iter_mut().for_each(|standby| standby.needed_at = Some(parts.port.time()));
+                self.fence.hold_reply(self.standby.as_mut(), id, reply)
+            }
+            other => parts.port.out.push(Action::Node(other)),
+        }
+    }
+
+    fn write(&mut self, parts: &mut Parts, mut batch: Batch) {
+        let awaits = self.node.as_ref().and_then(Node::commit_to_witness);
+        let place = self.term.as_mut().and_then(|term| term.place(parts, awaits));
+        parts.disk.mark(&mut batch, place);
+        let mark =
+            self.standby.as_mut().map_or(FIRST_MARK, |standby| standby.commit(&mut parts.port, &batch));
+        let mut write = u64::MAX;
+        match &mut self.held {
+            // Only a run's last can follow one that is held.
+            Some(held) => held.batch.audit.append(&mut batch.audit),
+            None if self.partner != Partner::Out && parts.disk.is_pledged(&batch) => {
+                self.held = Some(Held { batch, mark: self.standby.as_mut().map(Standby::mark) })
+            }
+            None => write = parts.disk.write(batch),
+        }
+        let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
+        let position = place.unwrap_or(parts.disk.place).position;
+        let began = parts.port.time();
+        let commit = Commit { write, mark, position, ticket, began, stored_here: None, stored_there: None };
+        self.commits.begin(began, commit);
+    }
+
+    fn release_held(&mut self, parts: &mut Parts) {
+        let Some((held, commit)) = self.held.as_mut().zip(self.commits.iter_mut().next_back()) else {
+            return;
+        };
+        // A new session's copy is of this disk, and so lacks it.
+        if let Some(standby) =
+            self.standby.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK)
+        {
+            let batch = Batch { writes: held.batch.writes.clone(), ..Batch::default() };
+            (commit.mark, held.mark) = (standby.commit(&mut parts.port, &batch), Some(standby.mark()));
+        }
+        let has_arrived = self.standby.as_ref().zip(held.mark).is_some_and(|(it, mark)| it.confirmed >= mark);
+        if let Some(held) = self.held.take_if(|_| has_arrived || self.partner == Partner::Out) {
+            commit.write = parts.disk.write(held.batch);
+        }
+    }
+}
+
+/// A batch that queued at the disk would make later calls wait for three syncs. But only a commit of its own shows the
+/// node that a note's has hung.
+fn may_commit(Parts { port, disk, .. }: &mut Parts, commits: &InFlight<Commit>) -> bool {
+    commits.has_room(port)
+        && (disk.has_room(port)
+            || commits.is_empty() && disk.busy_since().is_some_and(|at| port.reached(at + TOO_SLOW)))
+}
+
+/// A sole member that could not serve would stop its site. So it first shows that its disk works, and that it hears its
+/// witnesses.
+fn may_drop_partner(parts: &mut Parts, wanted_since: Micros) -> bool {
+    let (since, yields) = (wanted_since.saturating_sub(LATELY), parts.should_yield(wanted_since));
+    let Parts { port, disk, hurries_until, .. } = parts;
+    let is_fit = !port.is_stopping && (port.time() < *hurries_until || disk.has_worked_since(since));
+    (is_fit || planted::has(Bug::ClaimUnfit))
+        && !yields
+        && (!port.is_expiring || port.reached(wanted_since + LAST_RESORT))
+}

@@ -1,0 +1,131 @@
+//! Holds back what the active machine would tell the world until it is sure that it was still the
+//! active one after deciding it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::machine::messages::{Call, Order};
+use crate::machine::parts::Parts;
+use crate::machine::replication::standby::{FIRST_MARK, Mark, Standby};
+use crate::planted::{self, Bug};
+use crate::wire::Packet;
+use crate::{Denied, KeyId, NodeId, Progress, RequestId, Served};
+
+/// The node sends again whatever is dropped beyond this.
+const MAX_HELD_FOR_PEER: usize = 256;
+/// The node knows the partner's calls by numbers from here up, which no driver reaches.
+const PARTNERS_CALLS: u64 = 1 << 63;
+
+type HeldReply = (Mark, RequestId, Result<Served, Denied>);
+type HeldPackets = VecDeque<(Mark, Vec<u8>)>;
+
+#[derive(Default)]
+pub(in crate::machine) struct Fence {
+    replies: VecDeque<HeldReply>,
+    /// By peer, and by whether they are to or from a witness. No session waits behind those.
+    packets: BTreeMap<NodeId, HeldPackets>,
+    /// The partner's calls that the node has yet to answer: its number for each, and whether it collects.
+    passed: BTreeMap<RequestId, (RequestId, bool)>,
+    /// The keys that the partner is handing to slaves.
+    handing_over: BTreeSet<KeyId>,
+    /// Those in replies to masters, until the partner has said that it has the reply.
+    issuing: VecDeque<(Mark, KeyId)>,
+    calls_passed: u64,
+    /// What the node has yet to be told.
+    pub for_node: Vec<Call>,
+}
+
+impl Fence {
+    /// Takes a call that the partner has passed on.
+    pub fn on_passed(&mut self, mut call: Call) {
+        let collects = matches!(call, Call::Collect(..));
+        match &mut call {
+            Call::Issue(id, _) | Call::Collect(id, _) => {
+                self.calls_passed += 1;
+                let own = RequestId(PARTNERS_CALLS + self.calls_passed);
+                self.passed.insert(own, (std::mem::replace(id, own), collects));
+            }
+            Call::Replied { ids, .. } => ids.iter().for_each(|id| _ = self.handing_over.remove(id)),
+            Call::Expect { .. } => {}
+        }
+        self.for_node.push(call);
+    }
+
+    /// The partner's replies may or may not have reached their applications.
+    pub fn on_session_ended(&mut self) {
+        self.passed.clear();
+        let issuing = self.issuing.drain(..).map(|(_, id)| id);
+        let ids = issuing.chain(std::mem::take(&mut self.handing_over)).collect();
+        self.for_node.push(Call::Replied { ids, progress: Progress::Unknown });
+        let packets = self.packets.values_mut().flatten().map(|(mark, _)| mark);
+        let replies = self.replies.iter_mut().map(|(mark, ..)| mark);
+        packets.chain(replies).for_each(|mark| *mark = FIRST_MARK.min(*mark));
+    }
+
+    pub fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
+    pub fn hold_reply(
+        &mut self,
+        standby: Option<&mut Standby>,
+        id: RequestId,
+        reply: Result<Served, Denied>,
+    ) {
+        // A partner that takes a reply thereby confirms it.
+        let mark = if id.0 < PARTNERS_CALLS { standby.map_or(FIRST_MARK, Standby::mark_reply) } else { 0 };
+        self.replies.push_back((mark, id, reply));
+    }
+
+    /// A session outlasts this machine's turn, and a peer whose disk has been restored would
+    /// believe what it says of stored key. So each begins only with a confirmation, which what follows must not pass.
+    pub fn send(
+        &mut self,
+        parts: &mut Parts,
+        standby: Option<&mut Standby>,
+        is_alone: bool,
+        to: NodeId,
+        bytes: Vec<u8>,
+    ) {
+        let asks = !is_alone && Packet::vouches(&bytes) && !planted::has(Bug::VouchUnconfirmed);
+        if !asks && !self.packets.contains_key(&to) {
+            return parts.peer_table.send(&mut parts.port, to, bytes);
+        }
+        let held = self.packets.entry(to).or_default();
+        if held.len() < MAX_HELD_FOR_PEER {
+            held.push_back((if asks { standby.map_or(FIRST_MARK, Standby::mark) } else { 0 }, bytes));
+        }
+    }
+
+    /// Lets go, in order, of all that may go.
+    pub fn release(&mut self, parts: &mut Parts, mut standby: Option<&mut Standby>, is_alone: bool) {
+        let taken = standby.as_ref().map_or(0, |standby| standby.confirmed);
+        while self.issuing.pop_front_if(|(mark, _)| *mark <= taken).is_some() {}
+        let confirmed = if is_alone { Mark::MAX } else { taken };
+        self.packets.retain(|to, held| {
+            while let Some((_, bytes)) = held.pop_front_if(|(mark, _)| *mark <= confirmed) {
+                parts.peer_table.send(&mut parts.port, *to, bytes);
+            }
+            !held.is_empty()
+        });
+        while let Some((_, id, reply)) =
+            self.replies.pop_front_if(|(mark, ..)| *mark <= confirmed || planted::has(Bug::ReplyUnconfirmed))
+        {
+            let unsent = match id.0 {
+                ..PARTNERS_CALLS => parts.calls.answer(&mut parts.port, id, reply),
+                _ => match self.passed.remove(&id).zip(standby.as_mut()) {
+                    Some(((theirs, collects), standby)) => {
+                        let ids = reply.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
+                        match collects {
+                            true => self.handing_over.extend(ids),
+                            false => self.issuing.extend(ids.map(|id| (standby.sent + 1, id))),
+                        }
+                        standby.push(&mut parts.port, Order::Reply(theirs, reply));
+                        None
+                    }
+                    None => Call::unsent(&reply),
+                },
+            };
+            self.for_node.extend(unsent);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The standby's role: stores the active machine's commits, confirms that it still follows, and
+//! passes calls on.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::encoding::encode_secret;
+use crate::env::STARVED_SLACK;
+use crate::journal::{Records, decode};
+use crate::machine::health::reach::ANSWER_WITHIN;
+use crate::machine::lateness::Transit;
+use crate::machine::messages::{Call, Follow, Lead, Order, ToPartner};
+use crate::machine::parts::Parts;
+use crate::machine::port::Port;
+use crate::machine::replication::disk::apply;
+use crate::machine::replication::standby::{IDLE_BEAT, OVERDUE};
+use crate::quorum::list_hash;
+use crate::wire::RunId;
+use crate::{Batch, Denied, Grade, Micros, NodeId, Refusal, SECOND};
+
+/// Commits must not pile up in memory behind a disk that has hung.
+const DISK_HUNG: Micros = 5 * SECOND;
+/// Keeps a message within its limit, since a call names up to 128 keys.
+const CALLS_PER_MESSAGE: usize = 512;
+
+pub(in crate::machine) struct Following {
+    pub active: RunId,
+    pub line: u64,
+    pub session: u64,
+    nonce: u64,
+    /// What the active machine last said of the node.
+    pub is_ready: bool,
+    pub is_covered: bool,
+    pub has_hung: bool,
+    pub is_rejoining: bool,
+    pub stock_bytes: BTreeMap<(NodeId, Grade), u64>,
+    /// The stocks for which a newer figure is on its way.
+    pub asked: BTreeSet<(NodeId, Grade)>,
+    known_moves: u64,
+    beat_due: Micros,
+    received: u64,
+    sent: u64,
+    /// The last `synced`, `could_win` and `wanted` that were sent.
+    reported: (u64, bool, u64),
+    /// How many writes the disk had ended at the last poll.
+    writes: u64,
+    owes_answer: bool,
+    transit: Transit,
+    /// The commit that is arriving.
+    batch: Batch,
+    /// The copy that is arriving.
+    copy: Option<Records>,
+    /// Each write that is not yet durable, and the last `Lead` that does not depend on it.
+    unsynced: VecDeque<(u64, u64)>,
+    calls: Vec<Call>,
+}
+
+impl Following {
+    /// The active machine has begun a session with this message.
+    pub fn new(parts: &mut Parts, line: u64, &Lead { session, nonce, active, .. }: &Lead) -> Self {
+        parts.unissued.clear();
+        parts.recall.end();
+        Self {
+            active,
+            line,
+            session,
+            nonce,
+            is_ready: false,
+            is_covered: false,
+            has_hung: false,
+            is_rejoining: false,
+            stock_bytes: BTreeMap::new(),
+            asked: BTreeSet::new(),
+            known_moves: 0,
+            beat_due: parts.port.time() + IDLE_BEAT,
+            received: 0,
+            sent: 0,
+            reported: (0, false, 0),
+            writes: 0,
+            owes_answer: false,
+            transit: Transit::default(),
+            batch: Batch::default(),
+            copy: None,
+            unsynced: VecDeque::from([(parts.disk.written(), 0)]),
+            calls: parts.calls.unanswered(parts.port.time()).collect(),
+        }
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.reported.0 > 0
+    }
+
+    /// Whether its disk has a commit of the active run's. Until then it may pledge keys that an earlier run has issued.
+    pub fn is_heir(&self, parts: &Parts) -> bool {
+        self.has_caught_up() && parts.disk.place.position.incarnation.nonce == self.active
+    }
+
+    /// Whether the active machine's next message is this far overdue.
+    pub fn is_unheard(&self, port: &mut Port, time: Micros) -> bool {
+        port.has_waited_until(self.beat_due + time)
+    }
+
+    pub fn pass_on(&mut self, call: Call) {
+        if let Call::Expect { node, grade, .. } = call {
+            self.asked.insert((node, grade));
+        }
+        self.calls.push(call);
+    }
+
+    /// Returns false if a message has been lost, or its sender replaced.
+    pub fn on_lead(&mut self, parts: &mut Parts, lead: Lead) -> bool {
+        if (lead.nonce, lead.number) != (self.nonce, self.received + 1) || !parts.is_active(self.active) {
+            return false;
+        }
+        let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
+        (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
+        (self.has_hung, self.is_rejoining) = (lead.has_hung, lead.is_rejoining);
+        let late = self.transit.delay(now, lead.sent_at);
+        // Old beats that trickle in over a bad line must not put a takeover off.
+        if parts.port.lateness.on_message(now, late) && self.is_covered {
+            self.beat_due = self.beat_due.saturating_sub(late);
+        }
+        self.owes_answer |= !lead.needs_no_answer;
+        self.known_moves = lead.moves;
+        lead.orders
+            .iter()
+            .filter_map(|order| decode(order.expose()))
+            .for_each(|order| self.obey(parts, order));
+        self.received = lead.number;
+        true
+    }
+
+    fn obey(&mut self, parts: &mut Parts, order: Order) {
+        match (order, &mut self.copy) {
+            (Order::Copy, copy) => *copy = Some(Records::new()),
+            (Order::Write(key, value), Some(copy)) => apply(copy, [(key, value)]),
+            (Order::Write(key, value), None) => self.batch.writes.push((key, value)),
+            (Order::Audit(entry), _) => self.batch.audit.push(entry),
+            (Order::Commit, Some(_)) | (Order::Copied, None) => {}
+            (Order::Commit, None) => {
+                self.unsynced.push_back((parts.disk.write(std::mem::take(&mut self.batch)), self.received));
+            }
+            (Order::Copied, Some(copy)) => {
+                let write = parts.disk.replace(std::mem::take(copy), std::mem::take(&mut self.batch));
+                self.unsynced.push_back((write, 0));
+                self.copy = None;
+            }
+            (Order::Unissued(keys), _) => parts.unissued.extend(keys),
+            (Order::Stock(node, grade, bytes), _) => {
+                self.asked.remove(&(node, grade));
+                self.stock_bytes.insert((node, grade), bytes);
+            }
+            (Order::Reply(id, reply), _) => self.calls.extend(parts.calls.answer(&mut parts.port, id, reply)),
+        }
+    }
+
+    /// Returns false once this machine should stop following.
+    pub fn poll(&mut self, parts: &mut Parts) -> bool {
+        if !parts.is_active(self.active) {
+            return false;
+        }
+        let Parts { port, disk, election, calls, .. } = parts;
+        election.rest();
+        self.owes_answer |=
+            std::mem::replace(&mut self.writes, disk.durable()) != self.writes && !self.unsynced.is_empty();
+        while self.unsynced.pop_front_if(|(write, _)| disk.is_durable(*write)).is_some() {
+            self.owes_answer = true;
+        }
+        let synced = match self.copy {
+            Some(_) => 0,
+            None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
+        };
+        // The active machine would answer some as if nobody had moved, and has served those that piled up in a pause.
+        let (moves, has_just_woken) = (&port.config.moves, port.has_just_woken());
+        let is_starved = port.lateness.round_trip() >= STARVED_SLACK;
+        let is_unfit = |call: &mut Call| {
+            let is_stale = has_just_woken && (matches!(call, Call::Issue(..)) || !is_starved);
+            matches!(call, Call::Issue(..) | Call::Collect(..))
+                && (is_stale || self.known_moves < moves.count() && call.homes(moves).is_some())
+        };
+        for call in Vec::from_iter(self.calls.extract_if(.., is_unfit)) {
+            if let Call::Issue(id, _) | Call::Collect(id, _) = call {
+                calls.answer(port, id, Err(Denied::Refused(Refusal::CatchingUp)));
+            }
+        }
+        let could_win = election.view().standbys.contains(&port.member()) && election.could_win(port);
+        let wanted = list_hash(&port.config.witnesses);
+        self.owes_answer |= (could_win, wanted) != (self.reported.1, self.reported.2);
+        while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {
+            (self.reported, self.sent) = ((synced, could_win, wanted), self.sent + 1);
+            let calls = Vec::from_iter(self.calls.drain(..self.calls.len().min(CALLS_PER_MESSAGE)));
+            let homes = calls
+                .iter()
+                .enumerate()
+                .filter_map(|(place, call)| Some((place, call.homes(&port.config.moves)?)));
+            let follow = Follow {
+                nonce: self.nonce,
+                number: self.sent,
+                confirmed: self.received,
+                synced,
+                could_win,
+                wanted,
+                writes: disk.durable(),
+                sent_at: port.time(),
+                calls: calls.iter().map(encode_secret).collect(),
+                homes: homes.collect(),
+            };
+            port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
+        }
+        let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
+        let follows =
+            !is_hung && port.has_partner() && !port.has_waited_until(self.beat_due + port.patience(OVERDUE));
+        if follows && port.has_waited_until(self.beat_due + port.patience(OVERDUE - ANSWER_WITHIN)) {
+            parts.miss_partner();
+        }
+        follows
+    }
+}

@@ -1,0 +1,140 @@
+//! Leaves each wrapped key's deed with its keepers, as a **deposit** beside each pad.
+//!
+//! The key needs their disks anyway, so it then rests on no other: not on its recorder's, nor on a view that names that.
+//! A reply waits for one keeper. Each session makes all its deposits again, since either end may have lost its disk.
+//! The [`Ledger`] reclaims them.
+//!
+//! A deposit uses both of its key's pads, and an heir may have a [pledge](crate::stock::source) of the other keeper's. So wherever
+//! there may be an heir, it [follows its commit](crate::outbox).
+
+use crate::env::Env;
+use crate::stock::Stocks;
+use crate::stock::ledger::Ledger;
+use crate::stock::shared::Shared;
+use crate::wire::{DepositMessage, StockId};
+use crate::{KeyId, MILLISECOND, Micros};
+
+const SEEN_PER_STEP: usize = 1024;
+const BYTES_PER_STEP: usize = 8 << 10;
+/// A rekey must bear several losses.
+const ASK_AGAIN_AFTER: Micros = 20 * MILLISECOND;
+
+/// A source's side, with one keeper. Deposits are numbered from 1 in each run.
+#[derive(Default)]
+pub(in crate::stock) struct Depositor {
+    sent: u64,
+    kept: u64,
+    /// The last that was sent in an earlier session.
+    lapsed: u64,
+    /// Since when the keeper has owed an answer, and given none.
+    owed_since: Micros,
+    /// The serial from which this session has yet to look for pads.
+    rest: Option<u64>,
+}
+
+impl Depositor {
+    pub fn open_session(&mut self, ledger: &Ledger) {
+        (self.lapsed, self.kept, self.rest) = (self.sent, self.sent, ledger.has_wraps().then_some(0));
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    pub fn on_message(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        shared: &mut Shared,
+        message: DepositMessage,
+    ) {
+        match (message, shared.channel.leads) {
+            (DepositMessage::Keep { number, beside, deposit }, false) => {
+                ledger.keep_deposit(env, (shared.id, beside), deposit);
+                shared.send(DepositMessage::Kept(number));
+            }
+            (DepositMessage::Kept(number), true) => {
+                (self.kept, self.owed_since) = (number.clamp(self.kept, self.sent), env.now)
+            }
+            // These are for the other end.
+            (DepositMessage::Keep { .. }, true) | (DepositMessage::Kept(_), false) => {}
+        }
+    }
+
+    /// Call once the ledgers have been compared, so that the keeper knows of every pad.
+    pub fn advance(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
+        if self.rest.is_some() && !env.idle_keepers.admit(&mut env.journal, env.now, shared.channel.peer) {
+            return;
+        }
+        while let Some(from) = self.rest.filter(|_| self.kept == self.sent && ledger.pace.room(env) > 0) {
+            let keys = ledger.account(shared.id).in_range(from..u64::MAX).take(SEEN_PER_STEP);
+            let (keys, mut bytes) = (Vec::from_iter(keys.map(|(id, _)| id)), 0);
+            ledger.pace.spend(keys.len());
+            self.rest = None;
+            for id in keys {
+                self.rest = Some(id.serial() + 1);
+                bytes += self.deposit(env, ledger, shared, id).unwrap_or(0);
+                if bytes >= BYTES_PER_STEP {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Returns its size, unless this is no pad or there is no session.
+    fn deposit(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        shared: &mut Shared,
+        pad: KeyId,
+    ) -> Option<usize> {
+        let deposit = shared.channel.is_open().then(|| ledger.deposit_beside(env, (shared.id, pad)))??;
+        let first = &mut ledger.get_mut(shared.id, pad)?.deposit;
+        let bytes = deposit.deed.len();
+        if self.kept == self.sent {
+            self.owed_since = env.now;
+        }
+        self.sent += 1;
+        if *first <= self.lapsed {
+            *first = self.sent;
+        }
+        shared.send(DepositMessage::Keep { number: self.sent, beside: pad, deposit });
+        Some(bytes)
+    }
+}
+
+impl Stocks {
+    /// Whether each of these keys that needs a deposit has one. Any that are lacking are made.
+    pub fn are_deposited(&mut self, env: &mut Env, ids: &[KeyId]) -> bool {
+        let mut is_each = true;
+        for untagged in ids.iter().map(|id| id.untagged()) {
+            let own = StockId::holding(untagged, env.me()).filter(|_| Ledger::wants_wraps(env));
+            let pads = own.map_or_else(Vec::new, |own| self.common.ledger.pads_of((own, untagged)));
+            let is_kept = |(stock, pad): &(StockId, KeyId)| {
+                let both = self.table.get(*stock).zip(self.common.ledger.get(*stock, *pad));
+                both.is_some_and(|(end, held)| {
+                    (end.depositor.lapsed + 1..=end.depositor.kept).contains(&held.deposit)
+                })
+            };
+            if pads.iter().any(is_kept) {
+                continue;
+            }
+            for (stock, pad) in pads {
+                let end = self.table.activate(env, stock);
+                if self.common.ledger.get(stock, pad).is_some_and(|held| held.deposit <= end.depositor.lapsed)
+                    && env.idle_keepers.admit(&mut env.journal, env.now, stock.destination)
+                {
+                    end.depositor.deposit(env, &mut self.common.ledger, &mut end.shared, pad);
+                }
+                let answer_due = end.depositor.owed_since + end.shared.round_trip() + ASK_AGAIN_AFTER;
+                if !end.shared.channel.is_open() || env.reached(answer_due) {
+                    end.shared.channel.probe(env);
+                    env.wake_at(env.now + ASK_AGAIN_AFTER);
+                }
+                is_each = false;
+            }
+        }
+        is_each || !Ledger::needs_wraps(env)
+    }
+}

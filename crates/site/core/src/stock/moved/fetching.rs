@@ -1,0 +1,89 @@
+//! What a recovery node makes of a holder's word on a key, and how a holder gives that word.
+
+use crate::env::Env;
+use crate::stock::context::Common;
+use crate::stock::deeds::fetches::{ANSWER_LASTS, Fetch, Salvaged, copy_of, is_sealed};
+use crate::stock::ledger::{Presence, StoredKey};
+use crate::wire::{Deed, Fates, StockId};
+use crate::{KeyId, Micros, NodeId};
+
+impl Common {
+    pub(in crate::stock) fn on_fates(&mut self, env: &mut Env, from: NodeId, fates: Fates) {
+        let Fates { asked_at, held, gone, marked } = fates;
+        for untagged in held {
+            if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
+                fetch.good_until = fetch.good_until.max(asked_at.min(env.now) + ANSWER_LASTS);
+            }
+        }
+        for untagged in marked {
+            if let Some(Fetch { outcome: Salvaged::Here(key), .. }) =
+                self.salvage.fetches.get_mut(&(from, untagged))
+            {
+                key.single_path = true;
+            }
+        }
+        gone.into_iter().for_each(|untagged| self.on_gone(env, from, untagged));
+    }
+
+    pub(in crate::stock) fn on_gone(&mut self, env: &mut Env, from: NodeId, untagged: KeyId) {
+        if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
+            (fetch.outcome, fetch.good_until) = (Salvaged::Gone, env.now + ANSWER_LASTS);
+        }
+        self.estates.on_gone(env, from, untagged);
+    }
+}
+
+impl Common {
+    pub(in crate::stock) fn fates(&mut self, env: &mut Env, asked_at: Micros, ids: Vec<KeyId>) -> Fates {
+        let mut fates = Fates { asked_at, held: Vec::new(), gone: Vec::new(), marked: Vec::new() };
+        for untagged in ids {
+            match self.offer(env, untagged, |_| true) {
+                Salvaged::Here(key) => {
+                    fates.held.push(untagged);
+                    fates.marked.extend(key.single_path.then_some(untagged));
+                }
+                Salvaged::Gone => fates.gone.push(untagged),
+                Salvaged::Awaited => {}
+            }
+        }
+        fates
+    }
+
+    /// The answer to `asker`. `None` if that has no right to the key.
+    pub(in crate::stock) fn sight(
+        &mut self,
+        env: &mut Env,
+        asker: StockId,
+        deed: &Deed,
+    ) -> Option<(KeyId, Salvaged)> {
+        let issued = deed.facts.issued.as_ref()?;
+        let (untagged, (source, grade)) = (issued.id.untagged(), issued.id.origin()?);
+        let history =
+            env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
+        history.former_homes().find(|home| *home == source && grade == asker.grade)?;
+        self.ledger.on_sought(env, untagged);
+        if let Some(stock) = self.ledger.locate_own(env.me(), untagged)
+            && self.ledger.get(stock, untagged).is_some_and(|held| is_sealed(deed, untagged, &held.stored))
+            && deed.call().is_some()
+            && !deed.facts.refuses_single_path
+        {
+            self.ledger.mark_if_in_doubt(env, (stock, untagged), &issued.master);
+        }
+        Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
+    }
+
+    fn offer(&mut self, env: &mut Env, untagged: KeyId, is_meant: impl Fn(&StoredKey) -> bool) -> Salvaged {
+        let Self { ledger, serials, .. } = self;
+        let stock = ledger.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
+        let Some(stock) = stock else { return Salvaged::Gone };
+        match (ledger.presence(env, serials, (stock, untagged)), ledger.get(stock, untagged)) {
+            (Presence::Held, Some(held)) if !is_meant(&held.stored) => Salvaged::Gone,
+            (Presence::Held, _) if ledger.is_withdrawn((stock, untagged)) => Salvaged::Awaited,
+            (Presence::Held, Some(held)) if ledger.time_left(env, untagged) > Some(Fates::OFFER_NEEDS) => {
+                copy_of(&held.stored)
+            }
+            (Presence::Held | Presence::Unknown, _) => Salvaged::Awaited,
+            (Presence::Finished | Presence::Lacking, _) => Salvaged::Gone,
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! A moved master's retry may have [fetched](super::salvage) a key over one path, and then only the copy that it came from
+//! was marked. That one's disk can be lost or go back, and the other copies never hear of it.
+//!
+//! So no node takes its own lack of a mark for proof. It asks nobody, and marks any such copy as it gives that out.
+
+use crate::KeyId;
+use crate::env::Env;
+use crate::stock::ledger::Ledger;
+use crate::wire::StockId;
+
+impl Ledger {
+    /// Call before a copy of this master's key leaves, unless its pair refuses one path.
+    pub(in crate::stock) fn mark_if_in_doubt(
+        &mut self,
+        env: &mut Env,
+        (stock, untagged): (StockId, KeyId),
+        master: &str,
+    ) {
+        let Some(history) = env.config.moves.of(master) else { return };
+        let Some(held) = self.get(stock, untagged).filter(|held| held.stored.key.is_some()) else { return };
+        let (stored, ends) = (&held.stored, [stock.source, stock.destination]);
+        let has_no_token = stock.source == env.me() && stored.issued.is_some() && stored.call().is_none();
+        let may_be_fetched = !has_no_token
+            && !stored.refuses_single_path
+            && !stock.grade.shielded
+            && history.homes_since(stock.source, untagged.serial()).any(|home| !ends.contains(&home));
+        // A recovery node asks the keepers of a wrap, and any other home the destination.
+        let has_heir = stored.wrap.as_ref().is_some_and(|wrap| wrap.heir.is_some());
+        let would_know = stock.destination == env.me() && held.is_own && !has_heir;
+        if may_be_fetched && !would_know {
+            self.mark_single_path(env, stock, untagged);
+        }
+    }
+}
