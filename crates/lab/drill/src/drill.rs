@@ -90,6 +90,9 @@ impl Drill {
                 recorder.checker.violation(0.0, *kind, format!("in the rehearsal, {detail}"));
             }
         }
+        for node in scenario.network.node_ids() {
+            recorder.checker.masks(node, &rig.masks(node)?);
+        }
         if rig.folder.is_in_memory() {
             recorder
                 .checker

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::{Cluster, Operator, Options};
+use keybraid_core::masks::Masks;
 use keybraid_core::{MachineId, NodeId, Role};
 use keybraid_model::{Network, Scenario};
 use tokio::task::JoinSet;
@@ -84,6 +85,11 @@ impl Rig {
     pub async fn active(&self, node: NodeId) -> MachineId {
         let active = timeout(ROLE_PATIENCE, self.operator.active(node)).await;
         active.ok().and_then(Result::ok).unwrap_or(node.into())
+    }
+
+    pub fn masks(&self, node: NodeId) -> Result<Masks> {
+        let bundle = self.cluster.layout().node(&self.operator.map.machine_name(node.into()));
+        keybraid_config::parse_mask(&std::fs::read(bundle.mask_key())?)
     }
 
     pub fn link_record(&self) -> PathBuf {
