@@ -54,7 +54,7 @@ It only read them, except where a row says **mended**. For those it ran the test
 | K960 | Looser, decided | Without kernel ESP the script removes the other connection, so its traffic check stages nothing. CI tries only `--check`. |
 | K1282 | As strict again | It runs the printed layout, and the one that fails is marked as open. |
 | S1110, K1285, K1091, `enclaves.rs` | As strict again | They went with the cut, and came back with it. |
-| `gateway/catching_up.rs` (W452) | Looser, decided | A true repeat gets 503 and not `relayed`, once its print is lost. |
+| `gateway/catching_up.rs` (W452) | Looser, decided | A true repeat gets 503 and not `relayed`, once its print is lost. It changed again: see [below](#the-last-changes). |
 | `gateway/repeats.rs` (K664, L673) | As strict | The second pair never gets the key. |
 | `upgrade/waiting.rs` | Looser, no ground | `finalise --force` need only exit with 1 and print `south`, in any sentence. Not mended. |
 | `upgrade/*.rs` | Decided | They wait for the conversion, and now open 0.4.0's folders too. |
@@ -100,4 +100,20 @@ K948, K1282 and L936 were among these, and are open again. None of the rest has 
 
 K664, K1093, K1114, W790, W1263, K1481, K733, A791 and L78 are mended only from `finalise` on.
 
-[P1542](../bugs/P1542.md) is not fixed, and has no line that would list it. By its page its test fails, and nobody has loosened that.
+## The last changes
+
+A model that wrote none of these read them, up to `de59bf42`, and ran nothing. It also read the changed tests of S1020, the Python client, the channel and nested tunnels, and agrees with their rows above.
+
+| Change | Verdict | Why |
+|---|---|---|
+| W452's repeat (`b2952bee`), against its parent | Stricter on safety, looser on the answer | Other bytes under the ID must now get 400 or 503, and the true bytes must agree with that. The parent's 503 was wrong while the pad lived. But the product's answer picks the branch, so a needless 503 passes, and neither branch is sure to run. A pad that ends between the two calls fails the test falsely. |
+| The same, against 0.4.0 | Looser, decided | 0.4.0 demanded `relayed`, and 503 now passes. It never tried other bytes. The checks of the mark and the waiting key stand. |
+| Saving 5.3% ([P1542](../bugs/P1542.md), `29d04dfd`) | Tuned to the tests | No test changed, and the value cannot lose a key. But it was picked between two failures on those tests' own seeds, and no fresh seed was tried. The cause stands: rationed pairs pay for all savings. It should be listed as open. `decisions/routing.md` and `decisions/long-runs.md` still say 6%. The manual and the comments name no figure. |
+| Looking for strays again (K1521, `7e71bb91`) | Sound, and a new test | It changes only when a source looks, and not which keys it names or ends. Once any application has moved, one read key with no owner makes its source scan all its keys every 5 s, for up to a lifetime. That was not timed, and the comment on `next_look` leaves it out. |
+| A drill's masks (T782, `de59bf42`) | Stricter than 0.4.0 | The checker gets its missing input and no excuse, and a wrap under another mask is still a mismatch. It reads no `second-mask.key`, which a drill's new nodes lack. |
+| A register's new keepers (S1740, `1bf15bba`) | Sound | An intact half of the former keepers meets each majority that stored an ID. Each of the gateway's machines is heard too, for IDs stored between two changes. That second guard rests on one node's book. |
+| Hearing the gateway (K1741, `1bf15bba`) | Sound, but partial | It only adds a condition, and costs 503s after a blackout. An empty book meets it, and so does a retired gateway. So one bad disk during such a change can still give an ID to two pairs. Its page says so, and the known issues do not. |
+| A child for each packet (K1744, `61b536a6`) | Sound, and as strict | The subtraction is exact, and it changes only printed advice. The unit test has new words for the same subnets. With three tunnels the two ends can differ (S1745). |
+| Asking every application's node (A1746, `9b0b4e6d`) | Sound | It only adds refusals. They will send more operators to `--force`, which gives up the other checks too. The manual's table of refusals lacks this one. |
+| Withholding under a pledge (K1502, `310a87f9`) | Sound, and stricter | `may_have_heir` includes the old condition. `used_twice` also counts a recorder's wraps, and the new test fails if it stages no takeover. |
+| Withholding in `store_alone` (K1502, `2d0c6c12`) | Sound | Each writer of a token or wrap reaches it in the same step, and it withholds before it tells. Each default `Pending` became a `None` that waits for nothing, as before. A token's removal is now withheld too, which can only delay. |
