@@ -1,6 +1,8 @@
-# K1521: a moved slave's read keys stayed stored if their source then lost its disk
+# K1521: after several lost disks, a moved slave's read keys can stay stored until they expire
 
-**Found by** the fault search in seed 1458, once T781's excuse `Stranded` had gone. One lost disk is enough.
+**Known issue.** If a source loses its disks and every deed of a read key, just after the key's slave has moved, the key stays on disk for its lifetime. Nobody else can get it. That is past the fault budget. With one lost disk it is fixed.
+
+**Found by** the fault search in seed 1458, once T781's excuse `Stranded` had gone. One lost disk was enough.
 
 **What happened.** A key that was read under an `Idempotency-Key`, or followed by a close, ends after a minute of newer keys. If its slave moved in that minute, and its source then lost its disk, it stayed on both disks for its lifetime.
 
@@ -10,6 +12,7 @@ A first guess was that the source never learns the owner again. A script with th
 
 **Fix.** A source looks again once its destination lists a read key, and for as long as it holds a read key of unknown owner.
 
-**Left, by reading.** If the source's recorder has lost its disk too, no deed brings the owner back, and the key waits for its lifetime. That is past the fault budget. The destination knows the owner, and could send it.
+**Still open.** In the seed, both of the source's machines and one more node lose their disks. Its trace, from before the fix, has no deed of the key afterwards, so nothing brings the owner back.
+The destination knows the owner. It could send `Owners` after each read key that it restores, which 0.4.0 ignores at a source. The trap is that a source counts keys by their `issued`, for the quota and the deeds. That was not tried.
 
-**Test.** `a_slave_that_has_moved_moves_on_from_a_key_whose_source_then_loses_its_disk` in `crates/lab/sim/tests/scripted/endings.rs` fails without the fix. The seed passes, but other changes had moved it too.
+**Tests.** `a_slave_that_has_moved_moves_on_from_a_key_whose_source_then_loses_its_disk` in `crates/lab/sim/tests/scripted/endings.rs` fails without the fix. `two_thousand_seeds_break_no_promise_and_reach_every_case` expects seed 1458 to fail for what is left.

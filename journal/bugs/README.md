@@ -93,7 +93,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1481](K1481.md): keys that Apache HttpClient collects are never finished
 - [K1502](K1502.md): a standby that has just rejoined takes a used pad for a ready key
 - [K1520](K1520.md): a key that a slave read while he was away is not finished once he is back
-- [K1521](K1521.md): a moved slave's read keys stayed stored if their source then lost its disk
+- [K1521](K1521.md) (**open**): after several lost disks, a moved slave's read keys can stay stored until they expire
 - [K1720](K1720.md): one slave's late closes bring `quota` to its master's other pairs (K1481's remainder)
 - [K1741](K1741.md): three new links give an ID to a second pair
 - [K1744](K1744.md): the subnets that `tunnel --check` prints let traffic leave in clear
