@@ -1,4 +1,6 @@
-# T780: some known issues had only tests that pass whether or not the bug shows
+# T780: two known issues have only tests that pass whether or not the bug shows
+
+**Known issue.** [W1561](W1561.md) and [W1721](W1721.md) show only by timing. Each needs a fix, or a test in virtual time.
 
 **Found by** a model reading the journal against the code.
 
