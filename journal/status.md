@@ -25,7 +25,7 @@ Every listed loss and wrong answer but the nine limits has had a fix. Testers wh
 | 2. Sending before a commit is ruled out by type | For messages and replies. [The outbox](decisions/outbox.md) lists what no type holds. The judge catches K1363 and L1493 when they are planted. |
 | 3. Only the nine limits are left | No: see above. |
 | 4. The judges, and 30,000 fresh seeds | T560, T781, T1351, T1354 and T1355 are mended and reviewed. T780 and T782 are open. **No fresh seeds have run on the final code.** A few thousand ran on earlier commits. |
-| 5. The main job runs | See [the cost of the fixes](measurements/fixes-after-0.4.0.md). |
+| 5. The main job runs | **Not shown.** The one quiet run of each drill missed nothing, and the plain one took 6% more CPU. [Eleven of twelve runs](measurements/fixes-after-0.4.0.md) were starved, and many of those missed rekeys. Measure again. |
 
 Where the work departs from the plan:
 
@@ -40,7 +40,7 @@ Of the outside scripts, K1481's can no longer hold, since it forbids a repeat. `
 
 ## 68: takeovers under load
 
-The drill's proxy is now a process of its own, applications get their spare connections, and each second's CPU is reported by part ([T1494](bugs/T1494.md)). The generator's lag and the account of one takeover are still to do. No design has changed.
+The drill's proxy is now a process of its own, applications get their spare connections, and each second's CPU is reported by part ([T1494](bugs/T1494.md)). Files ran out in none of three runs, against all three of 0.4.0's. The drill still fails: its one quiet run missed 10,055 of 135,000 rekeys, and 129 calls hung. The generator's lag and the account of one takeover are still to do. No design has changed.
 
 ## 69: one commit order
 
