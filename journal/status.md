@@ -54,7 +54,7 @@ Not begun. No speed work was done, since losses were still open. From 73, a `pkc
 
 | Step | State |
 |---|---|
-| 1. Quick checks | `.ci/quick` exists. The scripts now have two thirds of the cores, which has had three runs and not five. |
+| 1. Quick checks | `.ci/quick` exists. `.ci/run` still takes about 30 minutes. Giving the scripts more cores saved eight, but [was undone](decisions/quicker-ci.md#two-thirds-of-the-cores-for-the-scripts) after a timed script failed once. |
 | 2. Code for 0.3.0 | Deleted. `upgrade.rs` and `hearsay.rs` stay, for stopping every machine. |
 | 3. Lengths | The README and the changelog are within theirs. The manual has 36,100 words, over its 35,000. |
 | 4 to 8 | To do. `docs/performance.md` still has earlier releases' figures, and the version is still 0.4.0. |
