@@ -11,3 +11,5 @@
 **Cost.** The rules have no counters, since they would last a second. `--guard` beside a running agent blocks the tunnels until its next renewal, within a second. So does a clock that jumps past a lease's end.
 
 **Tests.** `bugs/cases/k741_saved_ruleset.py`.
+
+**A race beside it.** A renewal lists the earlier tables and then deletes them. If a guard, an agent or a reload deleted one in between, the whole transaction failed, and `--guard` guarded nothing. Each is now declared before it is deleted, as sets already were before they are flushed.

@@ -92,8 +92,6 @@ pub(crate) struct Firewall {
     /// They name the table: digests of where the agent's file and its `state` are, of its name, and of what it guards.
     /// Agents in containers can share the first two, but not the others. So a table with one of each is an earlier run's.
     marks: [String; 4],
-    /// Release 0.3.0 named the table after the certificate.
-    former_name: Option<String>,
     tunnels: BTreeMap<String, Rules>,
     /// Each WireGuard tunnel's public key.
     peers: HashMap<String, String>,
@@ -127,7 +125,6 @@ impl Firewall {
         Ok(Self {
             marks: [mark_of(&config.file), mark_of(&config.state), holder, guarded],
             dialled_from: Mutex::default(),
-            former_name: name.map(|name| name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_")),
             tunnels,
             peers: HashMap::from_iter(
                 config
@@ -233,7 +230,8 @@ impl Firewall {
             let chains = run("nft", &["list", "chains", "inet"], "").await?;
             let earlier =
                 chains.lines().filter_map(|line| line.strip_suffix(" {")).filter(|it| self.is_left_over(it));
-            let mut script = String::from_iter(earlier.map(|table| format!("delete {table}\n")));
+            // A guard, an agent or a reload may have deleted one since, and only what exists can be deleted.
+            let mut script = String::from_iter(earlier.map(|table| format!("add {table}\ndelete {table}\n")));
             let name = format!("{PREFIX}{}", self.marks.join("_"));
             let dialled_from = self.dialled_from(chains.contains(&name)).await?;
             let now = clock::now();
@@ -265,7 +263,7 @@ impl Firewall {
         let [file, state, holder, guarded] =
             std::array::from_fn(|at| name.split('_').nth(at) == Some(&*self.marks[at]));
         let is_in_use = file && state && holder && guarded && !self.tunnels.is_empty();
-        !is_in_use && ((file || state) && (holder || guarded) || self.former_name.as_deref() == Some(name))
+        !is_in_use && (file || state) && (holder || guarded)
     }
 
     fn moment<'a>(&self, leases: &'a Leases, now: Millis, dialled_from: BTreeSet<u16>) -> Moment<'a> {
