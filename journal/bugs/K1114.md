@@ -18,6 +18,7 @@
 
 **Fix.** `version_4_ids` is a term of the enrolment. `finalise` asks each gateway which form its pairs have, and signs that with the new formats. It refuses a name whose pairs differ, or whose gateway cannot say, even with `--force`. Until then release 0.4.0's rule holds, with this bug. Afterwards `--check` refuses a `gateway.toml` that asks for what an enrolment lacks. The errand under **Cost** goes.
 
-Two operators who enrol one name at once, with different forms, can still change it. An export under a token looks for its other ID in its own book, for that.
+**A race.** Two operators could still enrol one name at once with different forms, and the gateway then changed form with the edition. So an enrolment with version 4 IDs also revokes the name once. Revocations hold whoever wins, and keys and tokens belong to a count of them, so the other enrolment ends as any revoked one does. Two such enrolments at once revoke each other. A hand edit of the form is refused, and no export looks for its other ID after `finalise`.
+Noting the form in the register lost: each pair's first export would have had to hear every gateway.
 
-**Tests.** `a_pair_keeps_its_form_although_every_book_is_lost` and `finalise_is_told_the_form_that_each_pair_has` (`crates/site/gateway/src/search/stories.rs`), `it_finds_k1114`, and `bugs/cases/k1114_empty_gateway_sends_a_second_id.py`.
+**Tests.** `a_pair_keeps_its_form_although_every_book_is_lost` and `finalise_is_told_the_form_that_each_pair_has` (`crates/site/gateway/src/search/stories.rs`), `it_finds_k1114`, `two_enrolments_of_a_foreign_name_with_different_forms_never_share_a_count` (`crates/keybraid/tests/processes/races.rs`), and `bugs/cases/k1114_empty_gateway_sends_a_second_id.py`.

@@ -273,3 +273,24 @@ async fn an_application_is_revoked_while_a_race_cannot_be_settled() {
     run_in(&copy, "admin pull").succeeds();
     assert_eq!(home(&copy, "bob"), None);
 }
+
+/// K1114. A key or a token belongs to the count of revocations that its names had.
+#[tokio::test]
+async fn two_enrolments_of_a_foreign_name_with_different_forms_never_share_a_count() {
+    let forms = ["", " --version-4-ids"];
+    let enrolments = forms.map(|form| format!("enrol zoe --node n1 --behind abroad --peer alice{form}"));
+    for [loser, winner] in [[0, 1], [1, 0]] {
+        let (mut fleet, copy) = with_two_operators().await;
+        let zoe = |dir: &Path| {
+            let all = Operator::open(dir).unwrap().applications().unwrap().unwrap();
+            let zoe = all.into_iter().find(|app| app.name == "zoe").unwrap();
+            (zoe.times_revoked(), zoe.version_4_ids, zoe.revoked)
+        };
+        split(&mut fleet, 2, &[&enrolments[loser]], (&copy, &[&enrolments[winner]])).await;
+        let raced = [zoe(&fleet.dir), zoe(&copy)];
+        assert_ne!(raced[0].0, raced[1].0, "one count has both forms");
+        run_in(&copy, "admin pull");
+        until("the race is settled", async || run_in(&copy, "admin sync").code == Some(0)).await;
+        assert_eq!(zoe(&copy), (1, true, false));
+    }
+}

@@ -140,7 +140,9 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
     for app in new {
         let (was, subject) = (old.get(app.name.as_str()).copied(), format!("application {:?}", app.name));
         let is_revoked_anew = app.times_revoked() > was.map_or(0, Application::times_revoked);
-        if is_revoked_anew {
+        // Such an enrolment always raises the count, although the name is vacant.
+        let is_only_shut = app.version_4_ids && !app.revoked && was.is_none_or(|was| was.revoked);
+        if is_revoked_anew && !is_only_shut {
             found.push(Difference::removal(format!("revoke {subject}")));
         }
         match was.filter(|was| !was.revoked && !is_revoked_anew) {

@@ -108,7 +108,7 @@ impl Gateway {
         Some(routes.filter(|route| !route.is_inward && route.is_served_here()).collect())
     }
 
-    fn is_form_enrolled(&self) -> bool {
+    pub(crate) fn is_form_enrolled(&self) -> bool {
         self.host.is_finalised() && !planted::has(Bug::FormFromBooks)
     }
 
@@ -154,9 +154,9 @@ impl Gateway {
         self.consult(route, Change::Bind { id, pad, keep_s }).await
     }
 
-    /// The rows with these IDs. Until `finalise`, also those that an earlier disk or the gateway's other machine has stored.
+    /// The rows with these IDs, and those that an earlier disk or the gateway's other machine has stored.
     pub(crate) async fn recall(&self, route: &Route, ids: Vec<Uuid>) -> Result<Vec<Row>, Failure> {
-        match self.is_form_enrolled() || route.gateway.len() == 1 && self.has_caught_up(route) {
+        match route.gateway.len() == 1 && self.has_caught_up(route) {
             true => self.state.book.apply(route, Change::Look(ids), true).await,
             false => self.consult(route, Change::Look(ids)).await,
         }

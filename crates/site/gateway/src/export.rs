@@ -230,10 +230,10 @@ impl Gateway {
         batch.ids.iter().for_each(|id| drop(lock(&exports.batches).remove(id)));
     }
 
-    /// Fails with [`Failure::NotFound`] if an earlier try has sent these keys under their other IDs. Once the form is in
-    /// the enrolment, that takes two operators who enrol one name differently at once.
+    /// Fails with [`Failure::NotFound`] if an earlier try has sent these keys under their other IDs. None can have once
+    /// the form is in the enrolment.
     async fn check_no_alias(&self, route: &Route, batch: &Batch, own_ids: &[Uuid]) -> Result<(), Failure> {
-        if !batch.may_repeat {
+        if !batch.may_repeat || self.is_form_enrolled() {
             return Ok(());
         }
         let rows = self.recall(route, own_ids.iter().map(|id| batch.label.other().of(*id)).collect()).await?;

@@ -87,6 +87,7 @@ impl Deployment {
                 };
             }
         }
+        self.shut_out_other_forms(place);
         Ok(place)
     }
 

@@ -1,7 +1,9 @@
 //! The directory's files may be edited by hand. Such an edit is made as its command would make it, before
 //! any other, and must not lock anyone out or let anyone back in.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keybraid_config::{Application, Revocations, SharedFile};
 use keybraid_core::NodeId;
 
@@ -44,7 +46,16 @@ impl Deployment {
     /// A `node` that was changed is a move, and earlier stays are as they were signed.
     fn take_edited_applications(&mut self) -> Result<()> {
         let (mut lost, stamp) = (Vec::new(), self.next_stamp());
-        for mut saved in self.last_saved_applications()? {
+        let all_saved = self.last_saved_applications()?;
+        let with_version_4 = |apps: &[Application]| {
+            BTreeSet::from_iter(apps.iter().filter(|it| it.version_4_ids).map(|it| it.name.clone()))
+        };
+        if let Some(name) = (&with_version_4(&all_saved) ^ &with_version_4(&self.applications)).first()
+            && self.application_places.contains_key(name)
+        {
+            bail!("it would change the form of the IDs of {name:?}, which only `enrol` or `apply` may set");
+        }
+        for mut saved in all_saved {
             let Some(&place) = self.application_places.get(&saved.name) else {
                 lost.push(saved.name);
                 continue;

@@ -40,6 +40,15 @@ impl Deployment {
         Ok(())
     }
 
+    /// Another operator may be enrolling the same name with version 8 IDs. So a newcomer with version 4 also revokes it once,
+    /// which holds whoever wins the race: no two forms then have the same count, and so none has another's keys or tokens.
+    pub(super) fn shut_out_other_forms(&mut self, place: usize) {
+        if self.applications[place].version_4_ids && self.edition().is_some() {
+            let app = &mut self.applications[place];
+            app.revoked_before = app.times_revoked().saturating_add(1);
+        }
+    }
+
     /// The foreign applications that have version 4 IDs, and are not yet enrolled so. It fails unless every gateway can go
     /// on after `finalise` as it does now.
     pub async fn forms_to_enrol(&self) -> Result<Vec<String>> {
