@@ -47,3 +47,25 @@ def while_the_gateway_is_down() -> Faults:
             30, lambda: second.send(keys, "bob", "north", "yann") == "failed"
         ):
             yield "the IDs do not get `failed` once the gateway is back"
+
+
+@bug("K1741", "fixed", seconds=30)
+def while_the_former_keepers_retire() -> Faults:
+    """The gateway is down, so its three new keepers wait for a former one."""
+    homes: dict[str, list[App]] = {"a": ["alice"], "b": [], "c": [], "east": [ZOE]}
+    shape = Shape(homes, links("a-b b-c c-a a-x b-y c-z east-x east-y east-z", 50))
+    with bundle(shape) as net:
+        peer = KeyManager(net)
+        net.install_all()
+        wait_for_books(net)
+        peer.relay(new_keys())
+        net.stop("east")
+        file = tomllib.loads(net.must("export").stdout)
+        file["link"] += [{"ends": [node, "east"], "kbps": 50} for node in "abc"]
+        net.file.write_text(
+            "".join(f"{key} = {toml(value)}\n" for key, value in file.items())
+        )
+        net.stop("z")
+        net.admin("apply", net.file, "--yes")
+        if "have yet to copy" not in (said := net.admin("retire-node", "x").stderr):
+            yield f"a former keeper was not kept from retiring: {said}"

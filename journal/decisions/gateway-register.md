@@ -15,7 +15,8 @@
 2. A register is a set of IDs with their pairs, which only grows until they lapse. So copies merge in any order. A pair that lost does not bar the winner, whose row decides.
 3. The core says when a machine is alone, and when its node may have gone on without it. A standby copies from its partner in each session, so it can speak as soon as it takes over.
 4. Machines answer only those that have the same list of keepers.
-5. After a change of keepers, a copy needs half of the former ones ([S1740](../bugs/S1740.md)). With no whole keeper it needs the gateway's node ([K1741](../bugs/K1741.md)).
+5. After a change of keepers, a copy needs half of the former ones ([S1740](../bugs/S1740.md)). With no whole keeper it needs the gateway's node.
+6. Until some book has been whole among the present keepers, a copy needs every node that may have been one, unless the gateway or two keepers have run throughout ([K1741](../bugs/K1741.md)).
 
 **Upgrade.** Registers fill from the books at the first start, and are written beside the census, with nobody waiting for them. `finalise` checks that they are whole, so it stops nothing. Until then the census asks only gateways, and marks keys while any of their machines is silent.
 

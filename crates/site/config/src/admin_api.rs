@@ -206,7 +206,10 @@ pub struct GatewayReport {
     /// The peers that have yet to acknowledge a void, such as that of a revoked application's keys.
     #[serde(default)]
     pub peers_owing: BTreeSet<String>,
-    /// Then nobody knows which those are.
+    /// For each gateway, the keepers among which its book last had all of that one's register.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub keepers_noted: BTreeMap<String, Vec<String>>,
+    /// Then nobody knows either of those.
     #[serde(default)]
     pub is_book_unread: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -18,6 +18,8 @@ pub enum Bug {
     TrustEmptyRegister,
     /// K1093: hear no other gateway's register.
     OwnRegisterOnly,
+    /// K1741: copy a register from its present keepers alone.
+    ForgetFormerKeepers,
     /// K1114: take the form of a pair's IDs from the books and the settings.
     FormFromBooks,
     /// P1341: take a pair that this book lacks for one that has had no keys.

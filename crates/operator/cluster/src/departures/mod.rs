@@ -310,7 +310,7 @@ impl Departure {
         }
         if self.survivor.is_none() {
             self.check_no_site_needs_its_vote(deployment).await?;
-            self.check_a_keeper_of_its_ids_stays(deployment)?;
+            self.check_a_keeper_of_its_ids_stays(deployment).await?;
             if self.kind == Kind::Retired && all.last_machine_of(self.machine.node).is_none() {
                 self.check_its_disk_is_not_needed(deployment, all).await?;
             }

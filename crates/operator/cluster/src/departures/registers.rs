@@ -1,38 +1,85 @@
 //! The IDs that have crossed a gateway are kept by most of a few nodes, and pass to others as those retire.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::future::join_all;
 use keybraid_config::NetworkMap;
 use keybraid_core::NodeId;
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_gateway::Register;
+use tokio::time::{Instant, sleep};
 
 use super::{Departure, ever_linked_to};
 use crate::Deployment;
 
+/// The keepers may be copying after the change before this one.
+const COPIED_WITHIN: Duration = Duration::from_secs(5);
+
+fn is_retired(map: &NetworkMap, node: &NodeId) -> bool {
+    map.nodes.get(node.index()).is_none_or(|it| it.retired)
+}
+
 impl Departure {
-    /// For a node that retires. Some ID might be known only to those that leave together.
-    pub(super) fn check_a_keeper_of_its_ids_stays(&self, deployment: &Deployment) -> Result<()> {
-        let gateways = deployment.all_gateways();
-        let is_retired =
-            |map: &NetworkMap, node: &NodeId| map.nodes.get(node.index()).is_none_or(|it| it.retired);
-        for &gateway in gateways.iter().filter(|it| it.index() < self.former.map.nodes.len()) {
-            let [before, after]: [BTreeSet<NodeId>; 2] = [&self.former.map, &deployment.map].map(|map| {
+    /// For a node that retires. Some ID might be known only to those that leave together, or to keepers of an earlier map.
+    pub(super) async fn check_a_keeper_of_its_ids_stays(&self, deployment: &Deployment) -> Result<()> {
+        let (gateways, former, node) = (deployment.all_gateways(), &self.former.map, self.machine.node);
+        for &gateway in gateways.iter().filter(|it| it.index() < former.nodes.len()) {
+            let [before, after]: [BTreeSet<NodeId>; 2] = [former, &deployment.map].map(|map| {
                 // A link that this change retires is noted only when it is saved.
-                let neighbours =
-                    ever_linked_to(&self.former.map, gateway).chain(ever_linked_to(map, gateway));
+                let neighbours = ever_linked_to(former, gateway).chain(ever_linked_to(map, gateway));
                 Register::keepers(gateway, neighbours, &gateways, |it| is_retired(map, it))
             });
+            if after.is_empty() || !is_retired(&deployment.map, &node) {
+                continue;
+            }
             let leaving = Vec::from_iter(before.iter().filter(|it| is_retired(&deployment.map, it)));
             ensure!(
-                after.is_empty()
-                    || !leaving.contains(&&self.machine.node)
-                    || leaving.len() < Register::to_store(before.len()).max(2),
+                !leaving.contains(&&node) || leaving.len() < Register::to_store(before.len()).max(2),
                 "only {:?} may know some IDs that have crossed the gateway {:?}. Retire them one at a time",
                 Vec::from_iter(leaving.into_iter().map(|it| deployment.name(*it))),
                 deployment.name(gateway)
             );
+            if former.formats.allows(AFTER_0_4) {
+                self.check_keepers_have_copied(deployment, gateway, &gateways).await?;
+            }
         }
         Ok(())
+    }
+
+    /// A register that no book has ever had whole has taken in no key, so nothing waits for it.
+    async fn check_keepers_have_copied(
+        &self,
+        deployment: &Deployment,
+        gateway: NodeId,
+        gateways: &BTreeSet<NodeId>,
+    ) -> Result<()> {
+        let (map, name) = (&self.former.map, deployment.name(gateway));
+        let (neighbours, has_gone) = (|| ever_linked_to(map, gateway), |it: &NodeId| is_retired(map, it));
+        let candidates = Register::candidates(neighbours(), gateways, has_gone);
+        if !candidates.contains(&self.machine.node) {
+            return Ok(());
+        }
+        let keepers = Register::keepers(gateway, neighbours(), gateways, has_gone);
+        let keepers = BTreeSet::from_iter(keepers.into_iter().map(|it| &map.nodes[it.index()].name));
+        let deadline = Instant::now() + COPIED_WITHIN;
+        loop {
+            let machines = map.machines().filter(|it| candidates.contains(&it.node));
+            let notes = join_all(machines.map(async |machine| {
+                let noted =
+                    self.former.machine_status(machine).await.ok()?.gateway.keepers_noted.remove(name)?;
+                Some(!is_retired(&deployment.map, &machine.node) && noted.iter().eq(keepers.iter().copied()))
+            }));
+            if notes.await.into_iter().flatten().max() != Some(false) {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "it may have IDs that have crossed the gateway {name:?}, and that {keepers:?} have yet to copy. Start \
+                 those, and every node that has been linked to {name:?}"
+            );
+            sleep(Duration::from_millis(200)).await;
+        }
     }
 }

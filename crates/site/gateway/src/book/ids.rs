@@ -1,6 +1,6 @@
 //! This machine's part of the [registers](crate::register): each ID, with the pairs that have asked to have it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::types::Value;
 use rusqlite::{OptionalExtension, Params, Result};
@@ -85,6 +85,29 @@ impl Table<'_> {
         self.listings("WHERE place > ? ORDER BY place LIMIT ?", [after, IDS_IN_A_PAGE as i64])
     }
 
+    /// The book has every ID that this gateway's register had before it came to these nodes.
+    pub fn note_keepers(&self, gateway: &str, nodes: &[String]) -> Result<()> {
+        let nodes = serde_json::to_string(nodes).expect("they are plain data");
+        let values: [Value; 2] = [gateway.to_string().into(), nodes.into()];
+        self.execute(
+            "REPLACE INTO keepers VALUES (?, ?, ?)",
+            (&values[0], &values[1], self.seal.of("keepers", &values)),
+        )
+    }
+
+    /// By gateway. A damaged note counts as none.
+    pub fn keepers_noted(&self) -> Result<BTreeMap<String, Vec<String>>> {
+        let mut select = self.database.prepare_cached("SELECT gateway, nodes, seal FROM keepers")?;
+        let note = |values: Vec<Value>| {
+            let [Value::Text(gateway), Value::Text(nodes), Value::Blob(seal)] = &values[..] else {
+                return None;
+            };
+            let nodes = serde_json::from_str(nodes).ok()?;
+            (*seal == self.seal.of("keepers", &values[..2])).then(|| (gateway.clone(), nodes))
+        };
+        select.query_map([], |row| Ok(note(values_of(row, 3))))?.filter_map(Result::transpose).collect()
+    }
+
     fn listings(&self, condition: &str, values: impl Params) -> Result<Vec<(i64, Listing)>> {
         let mut select = self
             .database
@@ -97,6 +120,7 @@ impl Table<'_> {
                 None => {
                     self.note_damage();
                     self.execute("DELETE FROM ids WHERE place = ?", [place])?;
+                    self.execute("DELETE FROM keepers", [])?;
                 }
             }
         }

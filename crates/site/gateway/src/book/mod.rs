@@ -29,7 +29,7 @@ pub use ids::{Findings, IDS_IN_A_PAGE, Listing, Owner};
 pub use rows::{Change, Entry, Fate, Print, ROWS_IN_A_PAGE, Row};
 use seal::Seal;
 pub use seal::Sealing;
-use table::Table;
+pub use table::Table;
 
 const MAX_WAITING_JOBS: usize = 4096;
 const TICK: Duration = Duration::from_secs(1);

@@ -47,6 +47,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS ids (place INTEGER PRIMARY KEY AUTOINCREMENT, id, owner, until, seal, UNIQUE (id, owner));
     CREATE INDEX IF NOT EXISTS ids_by_owner ON ids (owner);
     CREATE INDEX IF NOT EXISTS ids_by_end ON ids (until);
+    CREATE TABLE IF NOT EXISTS keepers (gateway PRIMARY KEY, nodes, seal);
     COMMIT;";
 
 /// By their numbers on disk.

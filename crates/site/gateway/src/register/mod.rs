@@ -32,6 +32,8 @@ pub struct Register {
     pub gateway: String,
     /// By their names.
     pub nodes: BTreeMap<String, Vec<Machine>>,
+    /// The machines of each other node that [may have kept it](Self::candidates).
+    pub former: Vec<Vec<Machine>>,
 }
 
 impl Register {
@@ -54,6 +56,15 @@ impl Register {
         keepers
     }
 
+    /// Every node that is not retired, and that keeps one or may have done. No map says which have.
+    pub fn candidates<N: Copy + Ord>(
+        neighbours: impl IntoIterator<Item = N>,
+        gateways: &BTreeSet<N>,
+        is_retired: impl Fn(&N) -> bool,
+    ) -> BTreeSet<N> {
+        neighbours.into_iter().chain(gateways.iter().copied()).filter(|it| !is_retired(it)).collect()
+    }
+
     /// How many nodes must store an ID.
     pub fn to_store(nodes: usize) -> usize {
         nodes / 2 + 1
@@ -66,6 +77,10 @@ impl Register {
 
     fn machines(&self) -> impl Iterator<Item = &Machine> {
         self.nodes.values().flatten()
+    }
+
+    fn former_machines(&self) -> impl Iterator<Item = &Machine> {
+        self.former.iter().flatten()
     }
 
     fn gateways_machines(&self) -> &[Machine] {
@@ -145,6 +160,8 @@ pub struct Reading {
     findings: Findings,
     page: Vec<Listing>,
     next: Cursor,
+    /// With a page: its book [has been whole](crate::book::Table::note_keepers) among the present keepers.
+    was_whole: bool,
 }
 
 /// How far a machine's word goes for its node.
@@ -179,9 +196,10 @@ impl Heard {
         register.nodes.values().filter(|node| self.counts(node, is_fit)).count()
     }
 
-    /// This machine is among them, so that its node has every ID whichever others come to keep the register.
+    /// This machine's node is among them, so that it has every ID whichever others come to keep the register.
     fn has_stored(&self, register: &Register) -> bool {
         self.0.iter().any(|(machine, _)| machine.is_this_one)
+            && self.counts(register.gateways_machines(), |_| true)
             && self.count(register, |_| true) >= Register::to_store(register.nodes.len())
     }
 
@@ -304,7 +322,11 @@ impl Gateway {
     ) -> Result<Reading, Failure> {
         let layout =
             Some(self.state.registers.layout()).filter(|it| it.digest == digest).ok_or(Failure::UNSURE)?;
-        let register = layout.registers.iter().find(|it| it.gateway == gateway && it.is_kept_here());
+        let may_answer = |it: &&Register| {
+            it.is_kept_here()
+                || matches!(query, Query::Page(_)) && it.former_machines().any(|it| it.is_this_one)
+        };
+        let register = layout.registers.iter().find(|it| it.gateway == gateway).filter(may_answer);
         let (register, is_caller) = (register.ok_or(Failure::UNSURE)?, |it: &Machine| it.name == caller);
         let may_ask = match query {
             Query::Find { keep_s: Some(_), .. } => register.gateways_machines().iter().any(is_caller),
@@ -318,7 +340,7 @@ impl Gateway {
         }
         let before = self.standing(register);
         let reading = match query {
-            Query::Page(cursor) => self.serve_page(cursor).await?,
+            Query::Page(cursor) => self.serve_page(register, cursor).await?,
             Query::Find { ids, revoked, keep_s } => {
                 let finding = self.state.book.run(move |table| {
                     let (findings, owner) =

@@ -10,7 +10,7 @@ use uuid::Uuid;
 use super::applications::{collect, dec_keys, enc_keys};
 use super::core::bytes_of;
 use super::stranger::{new_key, pair, second_pair, send, void};
-use super::world::{World, empty_disk, ms, pairs};
+use super::world::{ANNEXES, Server, World, empty_disk, ms, pairs};
 use super::{SETTLING, shows, where_first, with_a_gate_of};
 use crate::Pair;
 use crate::messages::Status::{self, Failed, Relayed};
@@ -179,6 +179,59 @@ fn a_revoked_pairs_id_outlives_its_gateway() {
             restart(world, name, true).await;
         }
         assert_eq!(status(world, 0, &pair("alice"), &key).await, Some(Failed));
+    });
+}
+
+/// Bob's key crosses. Then its gateway stops and gets all new keepers, and of the former only `north` keeps its disk.
+async fn link_annexes_after_a_key(world: &Arc<World>, is_retired: bool) -> Key {
+    move_bob(world);
+    sleep(SETTLING).await;
+    let key = relay(world, &pair("bob"), 1).await;
+    for name in ["gate", "south"] {
+        world.kill(0, name);
+    }
+    world.regroup(0, "south", |it| it.disk = empty_disk());
+    world.amend(0, |network| {
+        network.servers.extend(ANNEXES.map(|name| (name.into(), Server::new())));
+        network.linked.extend(ANNEXES);
+        network.retired.extend(is_retired.then_some("gate"));
+    });
+    key
+}
+
+/// K1741.
+#[test]
+fn new_keepers_copy_from_the_former_if_the_gateway_has_lost_its_book_or_retired() {
+    for is_retired in [false, true] {
+        shows(Bug::ForgetFormerKeepers, has_no_standby, async |world| {
+            let key = link_annexes_after_a_key(world, is_retired).await;
+            cut(world, "north", true);
+            ANNEXES.iter().chain(&["south"]).for_each(|name| world.boot(0, name));
+            if !is_retired {
+                restart(world, "gate", true).await;
+            }
+            sleep(SETTLING).await;
+            assert_ne!(status(world, 0, &second_pair("alice"), &key).await, Some(Relayed));
+            cut(world, "north", false);
+            sleep(SETTLING).await;
+            assert_eq!(status(world, 0, &second_pair("alice"), &key).await, Some(Failed));
+        });
+    }
+}
+
+/// K1741.
+#[test]
+fn after_a_blackout_no_former_keeper_is_needed_again() {
+    where_first(has_no_standby, async |world| {
+        let key = link_annexes_after_a_key(world, false).await;
+        ANNEXES.iter().chain(&["south", "gate"]).for_each(|name| world.boot(0, name));
+        sleep(SETTLING).await;
+        world.names(0).iter().for_each(|name| world.kill(0, name));
+        world.regroup(0, "gate", |it| it.disk = empty_disk());
+        world.names(0).iter().filter(|name| *name != "north").for_each(|name| world.boot(0, name));
+        sleep(SETTLING).await;
+        assert_eq!(status(world, 0, &pair("alice"), &key).await, Some(Failed));
+        assert_eq!(status(world, 0, &pair("alice"), &new_key(2)).await, Some(Relayed));
     });
 }
 

@@ -25,6 +25,8 @@ use crate::{Gateway, Machine, Pair, Register, Route, Sealing, Settings, State, l
 
 pub const PEER: &str = "abroad";
 pub const NODES: [&str; 4] = ["gate", "city", "north", "south"];
+/// A story may add these, which come before the others in the map.
+pub const ANNEXES: [&str; 3] = ["annex-a", "annex-b", "annex-c"];
 /// By network. The first also has the [stranger's](super::stranger) `max` behind its gate, and `moe` behind `south`.
 pub const OWN: [&[&str]; 2] = [&["alice", "bob"], &["zoe"]];
 
@@ -50,6 +52,12 @@ pub struct Server {
     pub absences: u64,
 }
 
+impl Server {
+    pub fn new() -> Self {
+        Self { disk: empty_disk(), run: None, is_cut: false, version_4_ids: false, absences: 0 }
+    }
+}
+
 pub struct Network {
     pub core: Core,
     pub servers: BTreeMap<String, Server>,
@@ -60,6 +68,8 @@ pub struct Network {
     /// The pairs that a restriction has parted.
     pub parted: BTreeSet<Pair>,
     pub retired: BTreeSet<&'static str>,
+    /// The [`ANNEXES`] that have been linked to the first gateway.
+    pub linked: BTreeSet<&'static str>,
     pub is_finalised: bool,
     /// Its foreign applications are enrolled so.
     pub version_4_ids: bool,
@@ -89,7 +99,7 @@ pub struct World {
 }
 
 pub fn node_of(machine: &str) -> &'static str {
-    NODES.into_iter().find(|node| machine.starts_with(node)).unwrap()
+    NODES.into_iter().chain(ANNEXES).find(|node| machine.starts_with(node)).unwrap()
 }
 
 pub fn empty_disk() -> Arc<Mutex<Connection>> {
@@ -102,18 +112,7 @@ impl World {
             let has_standby = |node: &&str| draw((seed, number, node), 2) == 0;
             let standbys =
                 NODES[..3].iter().copied().filter(has_standby).map(|node| format!("{node}.standby"));
-            let server = |name| {
-                (
-                    name,
-                    Server {
-                        disk: empty_disk(),
-                        run: None,
-                        is_cut: false,
-                        version_4_ids: false,
-                        absences: 0,
-                    },
-                )
-            };
+            let server = |name| (name, Server::new());
             let home = |name: &str| match (number, name) {
                 (0, "moe") => vec!["south"],
                 _ => vec![if OWN[number].contains(&name) { "city" } else { "gate" }],
@@ -127,6 +126,7 @@ impl World {
                 vacant: BTreeSet::new(),
                 parted: BTreeSet::new(),
                 retired: BTreeSet::new(),
+                linked: BTreeSet::new(),
                 is_finalised: true,
                 version_4_ids: false,
                 regrouped: BTreeMap::new(),
@@ -288,10 +288,14 @@ impl Network {
     pub fn registers(&self, asker: &str) -> Vec<Register> {
         let gateways = self.gateways();
         let register = |&gateway: &&'static str| {
-            let keepers =
-                Register::keepers(gateway, neighbours(gateway), &gateways, |it| self.retired.contains(it));
+            let is_retired = |it: &&str| self.retired.contains(it);
+            let near =
+                || self.linked.iter().copied().filter(|_| gateway == "gate").chain(neighbours(gateway));
+            let keepers = Register::keepers(gateway, near(), &gateways, is_retired);
+            let former = &Register::candidates(near(), &gateways, is_retired) - &keepers;
+            let former = former.into_iter().map(|node| self.machines(node, asker)).collect();
             let nodes = keepers.into_iter().map(|node| (node.into(), self.machines(node, asker))).collect();
-            Register { gateway: gateway.into(), nodes }
+            Register { gateway: gateway.into(), nodes, former }
         };
         gateways.iter().map(register).collect()
     }

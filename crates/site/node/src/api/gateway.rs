@@ -61,8 +61,9 @@ impl Api {
     /// Only an operator's status waits for the book, so that no probe of health does.
     pub(super) async fn read_book_into(&self, report: &mut GatewayReport) {
         let gateway = self.keys.gateway();
-        if let Ok(Ok(peers)) = tokio::time::timeout(BOOK_LIMIT, gateway.peers_owing()).await {
-            (report.peers_owing, report.is_book_unread) = (peers, false);
+        let reading = async { tokio::try_join!(gateway.peers_owing(), gateway.keepers_noted()) };
+        if let Ok(Ok((peers, keepers))) = tokio::time::timeout(BOOK_LIMIT, reading).await {
+            (report.peers_owing, report.keepers_noted, report.is_book_unread) = (peers, keepers, false);
         }
     }
 
@@ -79,6 +80,7 @@ impl Api {
             pairs_catching_up: gateway.catching_up(),
             awaited_books: gateway.awaited_books(),
             peers_owing: Default::default(),
+            keepers_noted: Default::default(),
             is_book_unread: true,
             upgrade: (!gateway.host.is_finalised()).then(upgrade),
         }

@@ -123,10 +123,13 @@ impl Host for KeyService {
         let (gateways, topology) = (BTreeSet::from_iter(config.directory.gateways()), &config.core.topology);
         let register = |&gateway: &NodeId| {
             let is_retired = |node: &NodeId| topology.retired.contains(node);
-            let keepers = Register::keepers(gateway, topology.ever_linked_to(gateway), &gateways, is_retired);
+            let neighbours = topology.ever_linked_to(gateway);
+            let keepers = Register::keepers(gateway, neighbours.clone(), &gateways, is_retired);
+            let former = &Register::candidates(neighbours, &gateways, is_retired) - &keepers;
+            let former = former.into_iter().map(|node| machines_of(&config, node)).collect();
             let nodes =
                 keepers.into_iter().map(|node| (config.name(node).into(), machines_of(&config, node)));
-            Register { gateway: config.name(gateway).into(), nodes: nodes.collect() }
+            Register { gateway: config.name(gateway).into(), nodes: nodes.collect(), former }
         };
         gateways.iter().map(register).collect()
     }
