@@ -146,7 +146,7 @@ pub struct LinkStatus {
     /// The reserve that this end has lately given up, since nothing could show it to be unspent.
     #[serde(default)]
     pub discarded_bytes: u64,
-    /// What it has discarded since it started for want of room or for its age, unless full devices would have dropped
+    /// What it has discarded since it started for any reason, unless full devices would have dropped
     /// as much. Only the leader counts it.
     #[serde(default)]
     pub unkept_bytes: u64,

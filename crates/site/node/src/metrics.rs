@@ -112,7 +112,7 @@ pub fn render(report: &StatusReport) -> String {
     per_link("link_reserve_bytes", "Link key on disk.", |link| link.reserve_bytes);
     per_link("link_working_bytes", "Link key in memory.", |link| link.working_bytes);
     per_link("link_intake_bytes_total", "Confirmed key taken from the device.", |link| link.intake_bytes);
-    per_link("link_unkept_bytes_total", "Link key discarded for want of room, or for its age.", |link| {
+    per_link("link_unkept_bytes_total", "Link key discarded: in doubt, for its age or for room.", |link| {
         link.unkept_bytes
     });
     per_link("link_sent_bytes_total", "Pad spent by this end.", |link| link.sent_bytes);

@@ -170,3 +170,28 @@ fn a_restart_costs_a_pass_little() {
     let link = net.link(A, R1);
     assert!(link.full && link.intake_bytes < PASS_BYTES / 25, "{link:?}");
 }
+
+/// L1747. Key that never left memory is in no doubt.
+#[test]
+fn witnesses_that_restart_together_cost_only_the_reserve_and_that_is_counted() {
+    for apart in [0, SECOND / 10, 2 * SECOND] {
+        let mut net = Net::cold(THREE_PATHS, Limits { reserve_s: 100, ..Limits::default() });
+        net.world().device_habits(0).large_store_bytes = Some(100 << 20);
+        net.world().load_devices(0, 20 << 20);
+        net.within(200 * SECOND, |net| net.link(A, R1).full);
+        let kills = [R2, R3, R4, B].map(|node| net.kill(node, DiskFate::Kept));
+        net.wait(25 * SECOND);
+        let before = net.link(A, R1);
+        for kill in kills {
+            net.end(kill);
+            net.wait(apart);
+        }
+        net.wait(10 * SECOND);
+        let after = net.link(A, R1);
+        let used = after.sent_bytes + after.received_bytes;
+        assert_eq!(after.unkept_bytes, after.intake_bytes - used - after.reserve_bytes - after.working_bytes);
+        let gone = after.unkept_bytes - before.unkept_bytes;
+        let reserve = before.reserve_bytes;
+        assert!((reserve..reserve + 10 * BYTES_PER_S).contains(&gone), "{apart}: {before:?} {after:?}");
+    }
+}

@@ -1,7 +1,7 @@
 //! What the [views](crate::view) have told a node: whether its disk is current, and which serials and grants are safe.
 
 use crate::env::Env;
-use crate::journal::LAZY_DELAY;
+use crate::journal::{LAZY_DELAY, Pending};
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
 use crate::serials::{Serials, clock_bound};
@@ -26,12 +26,15 @@ pub(super) struct Standing {
     /// That of the last view. `None` until one has admitted this run.
     lineage: Option<u64>,
     base: Base,
+    /// The commit with the ruling on a broken lineage. Until that is witnessed, the view may name runs that have ended,
+    /// and the next break the lineage again.
+    ruling: Option<Pending<()>>,
     alarm_until: Micros,
 }
 
 impl Standing {
     pub fn new(now: Micros) -> Self {
-        Self { lineage: None, base: Base::Awaited(now), alarm_until: 0 }
+        Self { lineage: None, base: Base::Awaited(now), ruling: None, alarm_until: 0 }
     }
 
     /// Returns what becomes of the reserves, which the caller must apply before the next commit.
@@ -44,6 +47,7 @@ impl Standing {
         has_abandoned_list: bool,
     ) -> Vec<Ruling> {
         serials.on_leased(view.serials.clone());
+        let was_admitted = self.lineage.is_some();
         let rulings = match self.lineage.replace(view.lineage) {
             Some(lineage) if lineage == view.lineage => return Vec::new(),
             Some(_) if has_abandoned_list => vec![Ruling::Abandoned],
@@ -54,8 +58,11 @@ impl Standing {
             }
             None => self.admit(env, view.ruling(disk)),
         };
-        _ = env.journal.once_witnessed(());
-        self.base = Base::Awaited(env.now);
+        self.ruling = Some(env.journal.once_witnessed(())).filter(|_| was_admitted);
+        // A reserve that was locked stays so, or the key in memory would be put there just to be discarded.
+        if !was_admitted || matches!(self.base, Base::Current(_)) {
+            self.base = Base::Awaited(env.now);
+        }
         rulings
     }
 
@@ -79,7 +86,10 @@ impl Standing {
     pub fn on_witnessed(&mut self, env: &mut Env, commit: u64) {
         assert!(self.lineage.is_some(), "invariant 5: no grant ends before its disk has been judged");
         env.journal.on_witnessed(commit);
-        self.base = Base::Current(env.now);
+        self.ruling.take_if(|it| env.journal.is_done(it));
+        if self.ruling.is_none() {
+            self.base = Base::Current(env.now);
+        }
     }
 
     pub fn advance(&mut self, env: &mut Env) {

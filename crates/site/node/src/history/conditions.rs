@@ -12,29 +12,52 @@ use crate::metrics::word;
 /// A full link may discard a little all the time, so the history gets each link's sum at most this often.
 const UNKEPT_EVERY_S: f64 = 3600.0;
 
-/// By neighbour: when the history was last told of key that the link could not keep, and the total by then.
+/// By neighbour.
 #[derive(Default)]
-pub(super) struct Unkept(BTreeMap<NodeId, (Option<f64>, u64)>);
+pub(super) struct Unkept(BTreeMap<NodeId, Told>);
+
+/// When the history was last told of key that a link could not keep, the total by then, and the part in doubt.
+#[derive(Default)]
+struct Told {
+    at_s: Option<f64>,
+    total: u64,
+    doubted: u64,
+}
 
 impl Unkept {
     pub fn news(&mut self, config: &Loaded, report: &StatusReport) -> Vec<Condition> {
         let news = |link: &keybraid_core::LinkStatus| {
-            let bytes = self.untold(link.peer, report.uptime_s, link.unkept_bytes)?;
-            Some(Condition::Discarded { peer: config.name(link.peer).into(), bytes })
+            let (told, peer) = (self.0.entry(link.peer).or_default(), config.name(link.peer));
+            if let bytes @ 1.. = told.newly_doubted(link.discarded_bytes) {
+                tracing::warn!(
+                    "discarded {bytes} bytes of the reserve with {peer:?}, since the witnesses cannot show that they \
+                     are unspent: most of them have restarted together, or this disk is old"
+                );
+            }
+            let bytes = told.untold(report.uptime_s, link.unkept_bytes)?;
+            Some(Condition::Discarded { peer: peer.into(), bytes })
         };
         report.status.links.iter().filter_map(news).collect()
     }
+}
 
-    fn untold(&mut self, peer: NodeId, now_s: f64, total: u64) -> Option<u64> {
-        let (told_s, told) = self.0.entry(peer).or_default();
+impl Told {
+    /// A reserve that is given up is told at once.
+    fn newly_doubted(&mut self, lately: u64) -> u64 {
+        let more = lately.saturating_sub(std::mem::replace(&mut self.doubted, lately));
+        self.at_s.take_if(|_| more > 0);
+        more
+    }
+
+    fn untold(&mut self, now_s: f64, total: u64) -> Option<u64> {
         // A link that is made anew counts from 0.
-        if total < *told {
-            *told = 0;
+        if total < self.total {
+            self.total = 0;
         }
-        let is_due = total > *told && told_s.is_none_or(|then_s| now_s >= then_s + UNKEPT_EVERY_S);
+        let is_due = total > self.total && self.at_s.is_none_or(|then_s| now_s >= then_s + UNKEPT_EVERY_S);
         is_due.then(|| {
-            *told_s = Some(now_s);
-            total - std::mem::replace(told, total)
+            self.at_s = Some(now_s);
+            total - std::mem::replace(&mut self.total, total)
         })
     }
 }
@@ -58,10 +81,6 @@ pub(super) fn conditions(config: &Loaded, report: &StatusReport, recent: &[Alarm
     all.extend(
         status.scarce.iter().map(|(site, link)| Condition::Scarce { site: name(*site), link: ends(*link) }),
     );
-    let poorer = status.links.iter().filter(|link| link.discarded_bytes > 0);
-    all.extend(
-        poorer.map(|link| Condition::Discarded { peer: name(link.peer), bytes: link.discarded_bytes }),
-    );
     all
 }
 
@@ -72,9 +91,11 @@ mod tests {
     /// L1491
     #[test]
     fn each_byte_that_a_link_could_not_keep_is_told_once_and_at_most_hourly() {
-        let mut unkept = Unkept::default();
+        let mut link = Told::default();
         let totals = [(1.0, 0), (2.0, 500), (3.0, 900), (3602.0, 1000), (7300.0, 1000), (7400.0, 70)];
-        let told = totals.map(|(now_s, total)| unkept.untold(NodeId(1), now_s, total));
+        let told = totals.map(|(now_s, total)| link.untold(now_s, total));
         assert_eq!(told, [None, Some(500), None, Some(500), None, Some(70)]);
+        assert_eq!((link.newly_doubted(900), link.untold(7401.0, 970)), (900, Some(900)));
+        assert_eq!((link.newly_doubted(900), link.untold(7402.0, 980)), (0, None));
     }
 }

@@ -121,13 +121,20 @@ impl Link {
         }
         let limit = self.reserve_limit(env);
         let trimmed = self.pool.trim(env, &mut self.channel, limit);
-        self.count_unkept(env.now, trimmed);
+        self.note_overflow(env.now, trimmed);
     }
 
-    pub(super) fn count_unkept(&mut self, now: Micros, bytes: u64) {
-        if bytes > 0 && self.leads() && !self.intake.devices.are_overflowing(now) {
-            self.unkept_bytes += bytes;
+    pub(super) fn note_overflow(&mut self, now: Micros, discarded: u64) {
+        if discarded > 0 && self.intake.devices.are_overflowing(now) {
+            self.overflow_bytes += discarded;
         }
+    }
+
+    /// What came in, and was neither used nor is still here. So no way of losing key can go uncounted.
+    pub(super) fn unkept_bytes(&self) -> u64 {
+        let held = self.pool.memory_bytes() + self.pool.reserve_bytes() + self.pool.frozen_bytes();
+        let known = held + self.sent_bytes + self.received_bytes + self.overflow_bytes;
+        if self.leads() { (self.loaded_bytes + self.intake_bytes).saturating_sub(known) } else { 0 }
     }
 
     pub(super) fn is_nearly_full(&self, env: &Env) -> bool {

@@ -65,7 +65,10 @@ pub(crate) struct Link {
     sending: Fading<SENDING_MEMORY_SECONDS>,
     next_gift: Micros,
     intake_bytes: u64,
-    unkept_bytes: u64,
+    /// The reserve that it started with.
+    loaded_bytes: u64,
+    /// Discarded while full devices would have dropped as much.
+    overflow_bytes: u64,
     /// At the last draw.
     was_full: bool,
     sent_bytes: u64,
@@ -91,7 +94,8 @@ impl Link {
             sending: Fading::default(),
             next_gift: 0,
             intake_bytes: 0,
-            unkept_bytes: 0,
+            loaded_bytes: 0,
+            overflow_bytes: 0,
             was_full: false,
             sent_bytes: 0,
             received_bytes: 0,
@@ -104,6 +108,7 @@ impl Link {
             Record::Reserve(_, span) => self.pool.load_piece(span, value)?,
             _ => self.pool.load(record, value.expose())?,
         }
+        self.loaded_bytes = self.pool.frozen_bytes();
         Some(())
     }
 
@@ -142,7 +147,7 @@ impl Link {
             made_bytes: self.intake.devices.made_bytes().filter(|_| self.leads()),
             is_supply_unknown: self.leads() && self.was_full && self.intake.devices.may_hide_a_cut(),
             discarded_bytes: self.pool.lately_discarded(now),
-            unkept_bytes: self.unkept_bytes,
+            unkept_bytes: self.unkept_bytes(),
             sent_bytes: self.sent_bytes,
             received_bytes: self.received_bytes,
         }
@@ -209,7 +214,7 @@ impl Link {
 
     pub fn expire(&mut self, env: &mut Env) {
         let expired = self.pool.expire(env, &mut self.channel);
-        self.count_unkept(env.now, expired);
+        self.note_overflow(env.now, expired);
     }
 
     /// A sync has finished or a witness has answered.
