@@ -4,11 +4,12 @@ Alice, at west, gets keys for Bob, at east. West is stopped, and east then loses
 East restarts once more, which ends its alarm. In the control west is started again before it is retired.
 """
 
+import json
 import os
 import signal
 
 from bugs.cases.l781_retiring_a_stopped_site import SHAPE
-from bugs.rig import Faults, Key, Net, bug, deploy, wait_for
+from bugs.rig import Faults, Key, Net, bug, bundle, deploy, stage, wait_for
 
 
 @bug("L936", "fixed", seconds=30)
@@ -28,18 +29,41 @@ def after_it_has_fallen_only_on_the_machines(control: bool) -> Faults:
     yield from retire_west(control, falls=True, is_signed=False)
 
 
-@bug("L936", "open", "the acknowledged keys then got", seconds=30, programs=["cc"])
+@bug("L936", "fixed", seconds=30, programs=["cc"])
 def after_a_rise_that_no_command_has_heard_of(control: bool) -> Faults:
-    """West's keys last a day, by an edit on its machine. The command's clock is two hours on, as above."""
-    with deploy(SHAPE) as net:
-        net["west"].set("limits", key_lifetime_s=86_400)
-        net.signal(signal.SIGHUP, "west")
-        wait_for("west to take it", lambda: "changed the configuration" in net.log("west"))
-        yield from lose_east_and_retire_west(net, net.caller("alice").issue("bob", number=4), control, is_later=True)
+    """West's keys last a day, by an edit on its machine before `finalise`. The command's clock is two hours on."""
+    with unfinalised() as net:
+        yield from lose_east_and_retire_west(net, raise_by_hand(net), control, is_later=True)
+
+
+@bug("L936", "fixed", seconds=40, programs=["cc"])
+def after_a_finalise_that_left_it_out(control: bool) -> Faults:
+    with unfinalised() as net:
+        keys = raise_by_hand(net)
+        net.stop("west")
+        stage(net.admin("--force", "finalise").returncode == 1, "west is left out")
+        yield from lose_east_and_retire_west(net, keys, control, is_later=True)
+
+
+def unfinalised() -> Net:
+    net = bundle(SHAPE)
+    network = json.loads((net.dir / "map.json").read_text())
+    (net.dir / "map.json").write_text(json.dumps(network | {"formats": {"protocol": 5, "store": 6}}))
+    net.must("--offline", "sync")
+    net.install_all()
+    net.wait_for_clean_status()
+    return net
+
+
+def raise_by_hand(net: Net) -> list[Key]:
+    net["west"].set("limits", key_lifetime_s=86_400)
+    net.signal(signal.SIGHUP, "west")
+    wait_for("west to take it", lambda: "changed the configuration" in net.log("west"))
+    return net.caller("alice").issue("bob", number=4)
 
 
 def retire_west(control: bool, falls: bool, is_signed: bool = True) -> Faults:
-    with deploy(SHAPE) as net:
+    with deploy(SHAPE) if is_signed else unfinalised() as net:
         if falls and is_signed:
             net.set_limits(*net.nodes, key_lifetime_s=86_400)
         elif falls:
@@ -48,6 +72,8 @@ def retire_west(control: bool, falls: bool, is_signed: bool = True) -> Faults:
         keys = net.caller("alice").issue("bob", number=4)
         if falls:
             net.set_limits(*net.nodes, key_lifetime_s=3600)
+        if not is_signed:
+            net.must("finalise")
         yield from lose_east_and_retire_west(net, keys, control, is_later=falls)
 
 

@@ -1,7 +1,5 @@
 # L936: `retire-node` can lose keys whose lifetime was raised by hand
 
-**Known issue.** A `key_lifetime_s` that was raised on a machine is unknown until a command has heard of it. If that node is stopped, and its peer lost a disk longer ago than the known lifetime, `retire-node` goes ahead and the keys that only the stopped disk has are lost. Raise the setting in the directory, and sign it.
-
 **Found by** a model testing the fixes to the operator's commands.
 
 **Promise broken.** `retire-node` of a node that does not answer is refused if keys need its disk (`docs/operations.md#how-a-machine-leaves`). Only `--force` goes ahead whatever is lost.
@@ -19,4 +17,8 @@
 **A lifetime that has fallen.** The check first looked back only over today's `key_lifetime_s`, and trusted the trail to cover that. Now the directory keeps each node's longest (`deployment/history/lifetimes.rs`), from the settings that it has signed and from what machines say their keys still have. The second covers a fall that 0.4.0 signed. A trail that retention has cut shorter refuses the retirement.
 Dating each fall would shorten the wait, but a node that is cut off goes on under the old setting, so no date is safe. So the longest ever holds, and one that is longer than the trail leaves only `--force`.
 
-**Tests.** `bugs/cases/l936_retiring_the_last_holder_of_a_key.py`, and `a_silent_node_is_not_retired_on_the_word_of_a_trail_that_is_shorter_than_a_keys_life`.
+**A lifetime that was raised by hand** was unknown until a command had heard of it, and a stopped node cannot say. Now the signed map has each node's longest, and a machine refuses a longer one: at a reload, at a start and in `--check`.
+That holds from `finalise` on, which first notes what each machine has. Before it, and for a node that `finalise --force` left out, the lifetime is unknown, and the check looks back over the whole trail.
+Cutting the setting down silently was not chosen, since keys would then end before their owner expects. Nor was telling the witnesses of a rise, which a node that is cut off cannot do.
+
+**Tests.** `a_lifetime_is_raised_only_by_signing_it`, `bugs/cases/l936_retiring_the_last_holder_of_a_key.py`, and `a_silent_node_is_not_retired_on_the_word_of_a_trail_that_is_shorter_than_a_keys_life`.

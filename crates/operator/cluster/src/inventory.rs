@@ -119,6 +119,9 @@ pub(crate) struct NodeRecord {
     /// The longest `key_lifetime_s` that it is known to have had, if that may exceed the one in its settings.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub past_lifetime_s: Option<u64>,
+    /// It has not answered since release 0.4.0, under which it may have been given any `key_lifetime_s` by hand.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lifetime_unknown: bool,
     /// Of its latest standby. The map says whether it still has that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby: Option<MachineRecord>,

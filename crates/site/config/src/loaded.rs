@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::wire::AFTER_0_4;
-use keybraid_core::{AlarmKind, AppName, LinkSpec, MachineId, Machines, NodeId, Side};
+use keybraid_core::{AlarmKind, AppName, Limits, LinkSpec, MachineId, Machines, NodeId, Side};
 use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 
@@ -533,9 +533,23 @@ impl Loaded {
         if self.editions.in_force.is_none() && old.check_witness_lists().is_ok() {
             self.check_witness_lists()?;
         }
+        self.check_lifetime_is_signed()?;
         check_numbers_are_kept(&old.nodes, &self.nodes, &self.ids)?;
         let checked = self.trust.check(&self.credentials.identity);
         checked.context("the node's certificate is out of date, or not from a CA that the node trusts")
+    }
+
+    /// An operator who retires a silent node must know how long its keys may last, and cannot ask it.
+    fn check_lifetime_is_signed(&self) -> Result<()> {
+        let signed = self.nodes[self.core.id.index()].longest_key_lifetime_s;
+        let (most, wanted) =
+            (signed.unwrap_or(Limits::default().key_lifetime_s), self.settings.limits.key_lifetime_s);
+        ensure!(
+            wanted <= most || self.editions.in_force.is_none() || !self.formats.allows(AFTER_0_4),
+            "`[limits] key_lifetime_s` is {wanted}, and the signed map allows this node {most}. Raise it in the \
+             operator's directory, and run `keybraid admin sync`"
+        );
+        Ok(())
     }
 
     pub fn revoked_certs(&self) -> &BTreeSet<Fingerprint> {

@@ -79,6 +79,9 @@ pub struct MapNode {
     /// It needs a [second mask](keybraid_core::masks), which the operator derives with this.
     #[serde(default, skip_serializing_if = "is_default")]
     pub second_mask_salt: Option<String>,
+    /// The most that its machines may have as `key_lifetime_s`, if that is over the default.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub longest_key_lifetime_s: Option<u64>,
 }
 
 /// Where a node's second machine is. The members are as in [`MapNode`].

@@ -75,6 +75,26 @@ async fn a_running_node_refuses_them_and_serves_on() {
     net.pair().rekey().await;
 }
 
+/// L936
+#[tokio::test]
+async fn a_lifetime_is_raised_only_by_signing_it() {
+    let net = Net::start(SMALL).await;
+    let good = net.cluster.settings("west").unwrap();
+    let (day, longer): (Edit, Edit) =
+        (|it| it.limits.key_lifetime_s = 86_400, |it| it.limits.key_lifetime_s = 86_401);
+    let set = async |edit| {
+        let update = Update { settings: Some(edited(&good, edit)), ..Update::default() };
+        push(&net, "west", update).await.success().map(drop).map_err(|it| it.to_string())
+    };
+    assert!(set(day).await.unwrap_err().contains("the signed map allows this node 3600"));
+    check(&net, edited(&good, day)).fails(2, "the signed map allows this node 3600");
+    net.run("admin sync").succeeds();
+    assert!(set(longer).await.unwrap_err().contains("allows this node 86400"));
+    set(|_| ()).await.unwrap();
+    net.run("admin sync").succeeds();
+    set(day).await.expect("it has had that lifetime");
+}
+
 /// A node that catches up from its neighbours gets the map, but not its own settings.
 #[test]
 fn a_check_passes_the_device_of_a_link_that_was_retired() {

@@ -14,6 +14,9 @@ use keybraid_tls::now_unix_s;
 
 use crate::{Deployment, Operator, files};
 
+const ANY_LIFETIME: &str =
+    "Its keys may have any lifetime, until it has answered a command with the upgrade finalised";
+
 impl Operator {
     /// Fails unless `node` has its copy of every live key that it shares with `silent`.
     pub(super) async fn check_has_its_keys(
@@ -24,7 +27,8 @@ impl Operator {
     ) -> Result<()> {
         let name = deployment.name(node);
         let own = files::parse(&self.layout.node(name).config(), NodeSettings::parse)?;
-        let lifetime_s = deployment.longest_lifetime_s(node).max(deployment.longest_lifetime_s(silent));
+        let longest = |node| deployment.longest_lifetime_s(node);
+        let lifetime_s = longest(node).zip(longest(silent)).map(|(ours, theirs)| ours.max(theirs));
         // Only its witnesses can tell an empty disk from a first one.
         let is_gone = |name: &String| self.map.nodes.iter().any(|it| it.name == *name && it.is_gone());
         let is_unremembered = own.former_witnesses.iter().any(|list| list.iter().all(is_gone));
@@ -50,15 +54,16 @@ impl Operator {
         ensure!(
             !self.status(node).await?.status.alarms.iter().any(is_short)
                 && !trails.iter().flatten().any(is_loss),
-            "it may have the only copy of keys that {name:?} has lost with a disk. Start it, or wait until {lifetime_s} s \
-             after that loss"
+            "it may have the only copy of keys that {name:?} has lost with a disk. Start it{}",
+            lifetime_s
+                .map_or(format!(". {ANY_LIFETIME}"), |it| format!(", or wait until {it} s after that loss"))
         );
         Ok(())
     }
 
     /// Fails if the trail no longer goes back so far.
-    async fn gaps(&self, machine: MachineId, within_s: u64) -> Result<Vec<Gap>> {
-        let since_ms = Some(u64::try_from(now_unix_s())?.saturating_sub(within_s) * 1000);
+    async fn gaps(&self, machine: MachineId, within_s: Option<u64>) -> Result<Vec<Gap>> {
+        let since_ms = Some(u64::try_from(now_unix_s())?.saturating_sub(within_s.unwrap_or(u64::MAX)) * 1000);
         let ask = async |from| {
             let query = AuditQuery {
                 events: Some(vec!["rolled-back".into()]),
@@ -72,8 +77,11 @@ impl Operator {
         // A new disk begins with entry 0, so any later beginning is retention's.
         ensure!(
             ask(1).await?.gaps.iter().all(|it| it.cause != GapCause::Beginning),
-            "the trail of {:?} goes back less than {within_s} s, which a key may last. Start the silent node, or raise `[audit]` and wait",
-            self.map.machine_name(machine)
+            "the trail of {:?} {}",
+            self.map.machine_name(machine),
+            within_s.map_or(format!("is not whole. Start the silent node. {ANY_LIFETIME}"), |it| format!(
+                "goes back less than {it} s, which a key may last. Start the silent node, or raise `[audit]` and wait"
+            ))
         );
         let (mut gaps, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {

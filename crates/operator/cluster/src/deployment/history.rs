@@ -4,6 +4,7 @@ mod lifetimes;
 
 use anyhow::Result;
 use keybraid_config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
+use keybraid_core::wire::AFTER_0_4;
 
 use super::{Deployment, Records};
 use crate::Survey;
@@ -53,6 +54,9 @@ impl Deployment {
     }
 
     pub fn raise_formats(&mut self, formats: keybraid_config::Formats) {
+        if formats.allows(AFTER_0_4) && !self.map.formats.allows(AFTER_0_4) {
+            self.doubt_lifetimes();
+        }
         self.map.formats = self.map.formats.max(formats);
     }
 

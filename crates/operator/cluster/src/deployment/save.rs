@@ -57,7 +57,7 @@ impl Deployment {
         self.book_guarantees()?;
         self.list_witnesses()?;
         self.salt_second_masks();
-        self.note_fallen_lifetimes()?;
+        self.limit_lifetimes()?;
         self.pin_keys()?;
         let directory = directory_text(&self.applications);
         let stage = || {
