@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use keybraid_client::{Client, Uuid, Want};
+use keybraid_client::{Client, Uuid};
 use keybraid_https::listen;
 use keybraid_tls::{Credentials, Identity, Role, Trust, application_client, peer_server, read_pem};
 use rand::SeedableRng;
@@ -26,12 +26,13 @@ use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device};
 use crate::last_good;
 use crate::layout::Layout;
-use crate::lines::{self, Delivery, Inboxes, PROTOCOL, QUEUE};
+use crate::lines::{self, Delivery, Inboxes, QUEUE};
 use crate::metrics::Metrics;
 use crate::protocol::{End, Event, Job, Key, Message, Millis, Outcome, Record, Step, Terms};
 use crate::records::{Records, WireGuardPeer};
 use crate::{check, clock};
 
+const PROTOCOL: &[u8] = b"keybraid-tunnel/1";
 /// Calls to the node at a time, for one peer. Each needs a connection.
 const MAX_CALLS: usize = 8;
 /// Messages that wait for one tunnel.
@@ -209,7 +210,7 @@ impl Agent {
         for ((address, peer), (inboxes, queue)) in called {
             let mut tls = application_client(&own, &peers_trust, peer)?;
             Arc::make_mut(&mut tls).alpn_protocols = vec![PROTOCOL.into()];
-            tasks.spawn(lines::dial(address.clone(), tls, inboxes, queue));
+            tasks.spawn(lines::dial(address.parse()?, tls, inboxes, queue));
         }
         if let Some(listener) = listener {
             let mut tls = peer_server(&own, &peers_trust)?;
@@ -350,17 +351,9 @@ impl Keeper {
         }
     }
 
-    /// A possible repeat will do, since each round derives its own key.
     async fn fetch(&self, id: Option<Uuid>) -> Result<Outcome> {
-        let (client, _turn) = (&self.shared.client, self.turns.calls.acquire().await?);
-        let key = match id {
-            Some(id) => client.collect_key(&self.peer, id).await.context("cannot collect the key")?,
-            None => {
-                let want = Want { shielded: self.shielded, ..Want::default() };
-                client.new_keys(&self.peer, want).await.context("cannot get a key")?.keys.remove(0)
-            }
-        };
-        Ok(Outcome::Fetched(key.id, key.bytes))
+        let _turn = self.turns.calls.acquire().await?;
+        keybraid_exchange::fetch(&self.shared.client, &self.peer, id, self.shielded).await
     }
 }
 

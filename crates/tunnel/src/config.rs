@@ -5,18 +5,17 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use hyper::http::uri::{Authority, Uri};
+use hyper::http::uri::Uri;
 use serde::Deserialize;
 
 use crate::devices::rules::Rules;
 use crate::devices::{ipsec, wireguard};
+use crate::lines::Address;
 use crate::protocol::{Millis, SECOND};
 use crate::records::WireGuardPeer;
 
 const DEFAULT_INTERVAL_S: u32 = 120;
 const DEFAULT_MAX_AGE_S: u32 = 600;
-/// A round can take most of this.
-const LEAST_SPARE_S: u32 = 3;
 /// It is part of a file's name, and of strongSwan's names.
 const MAX_NAME_BYTES: usize = 64;
 
@@ -73,12 +72,6 @@ impl Tunnel {
         let rules = of_wireguard.or(self.ipsec.as_ref().map(ipsec::Settings::firewall_rules));
         rules.filter(|_| self.firewall != Some(false)).transpose()
     }
-}
-
-fn is_host_and_port(address: &str) -> bool {
-    address.parse::<Authority>().is_ok_and(|it| {
-        !it.host().is_empty() && !address.contains('@') && it.port_u16().is_some_and(|port| port > 0)
-    })
 }
 
 fn default_state() -> PathBuf {
@@ -160,17 +153,9 @@ impl Config {
             "a name is 1 to {MAX_NAME_BYTES} ASCII letters, digits, `-` and `_`"
         );
         ensure!(!tunnel.peer.is_empty(), "`peer` is empty");
-        let [interval, max_age] = self.times(tunnel).map(|time| time / SECOND);
-        ensure!(interval > 0, "`interval_s` must be at least 1");
-        ensure!(
-            max_age >= interval + Millis::from(LEAST_SPARE_S),
-            "`max_age_s`, {max_age}, must be at least {LEAST_SPARE_S} more than `interval_s`, {interval}"
-        );
+        keybraid_exchange::check_times(self.times(tunnel))?;
         match &tunnel.connect {
-            Some(address) => ensure!(
-                is_host_and_port(address),
-                "`connect` must be HOST:PORT, with an IPv6 address in brackets"
-            ),
+            Some(address) => drop(address.parse::<Address>().context("`connect`")?),
             None => {
                 ensure!(self.listen.is_some(), "it has no `connect`, so the agent needs `listen`");
                 ensure!(!tunnel.shielded, "only the end with `connect` can ask for `shielded` keys");

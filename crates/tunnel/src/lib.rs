@@ -5,14 +5,13 @@
 
 mod agent;
 mod check;
-mod clock;
 pub mod config;
 pub mod devices;
 mod last_good;
 mod layout;
-mod lines;
 mod metrics;
-pub mod protocol;
 mod records;
 
 pub use agent::Agent;
+pub use keybraid_exchange::protocol;
+use keybraid_exchange::{clock, lines};

@@ -1,23 +1,11 @@
 //! What Prometheus is told.
 
-use std::convert::Infallible;
-use std::time::Duration;
-
 use anyhow::Result;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper::{Response, StatusCode};
-use hyper_util::rt::TokioIo;
 use prometheus::core::{Atomic, GenericCounterVec, GenericGaugeVec};
-use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder};
+use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use crate::protocol::{Event, Millis, SECOND};
-
-const MAX_CALLERS: usize = 64;
-const CALL_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Metrics {
@@ -84,34 +72,6 @@ impl Metrics {
     }
 
     pub async fn serve(self, listener: TcpListener) {
-        let mut callers = JoinSet::new();
-        loop {
-            while callers.try_join_next().is_some() {}
-            if callers.len() == MAX_CALLERS {
-                callers.join_next().await;
-            }
-            let Ok((socket, _)) = listener.accept().await else {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                continue;
-            };
-            let metrics = self.clone();
-            let service = service_fn(move |request| {
-                std::future::ready(Ok::<_, Infallible>(metrics.answer(request.uri().path())))
-            });
-            let call =
-                http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
-            callers.spawn(timeout(CALL_LASTS, call));
-        }
-    }
-
-    fn answer(&self, path: &str) -> Response<String> {
-        let (status, body) = match path {
-            "/metrics" => {
-                (StatusCode::OK, TextEncoder.encode_to_string(&self.registry.gather()).unwrap_or_default())
-            }
-            _ => (StatusCode::NOT_FOUND, "Only /metrics is here\n".into()),
-        };
-        let response = Response::builder().status(status).header("content-type", prometheus::TEXT_FORMAT);
-        response.body(body).expect("the head is constant")
+        keybraid_exchange::monitor::serve(listener, move || self.registry.gather()).await
     }
 }

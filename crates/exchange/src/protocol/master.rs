@@ -8,7 +8,7 @@ use super::{Custody, Held, Job, Mark, Millis, Nonce, Outcome, PATIENCE, SECOND, 
 
 const REPEAT_EVERY: Millis = 250;
 const PROBE_EVERY: Millis = SECOND;
-/// Between rounds that each spend a key and fail.
+/// Between rounds that each spend a key and fail, unless half of a key's greatest age is less.
 const LONGEST_PAUSE: Millis = 30 * SECOND;
 
 enum Phase {
@@ -39,12 +39,13 @@ pub(super) struct Master {
     /// However much the slave wants a round, none begins before this.
     not_before: Millis,
     pause: Millis,
+    longest_pause: Millis,
     offered: Option<Held>,
 }
 
 impl Master {
     /// It begins with a round, since the last run may have left one unfinished.
-    pub fn new(rng: &mut StdRng) -> Self {
+    pub fn new(terms: &Terms, rng: &mut StdRng) -> Self {
         let round = Nonce::random(rng);
         Self {
             phase: Phase::Resting,
@@ -53,6 +54,7 @@ impl Master {
             send_at: 0,
             not_before: 0,
             pause: REPEAT_EVERY,
+            longest_pause: LONGEST_PAUSE.min(terms.max_age / 2),
             offered: None,
         }
     }
@@ -175,7 +177,7 @@ impl Master {
     /// After a key has been spent. The pause grows with each that was spent in vain, when `until` is 0.
     fn rest(&mut self, now: Millis, until: Millis) {
         let (pause, next) = match until {
-            0 => (self.pause, (2 * self.pause).min(LONGEST_PAUSE)),
+            0 => (self.pause, (2 * self.pause).min(self.longest_pause)),
             _ => (REPEAT_EVERY, REPEAT_EVERY),
         };
         (self.not_before, self.pause) = (now + pause, next);

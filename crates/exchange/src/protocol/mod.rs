@@ -140,8 +140,11 @@ impl End {
     /// `record` is what the last run saved.
     pub fn new(terms: Terms, is_master: bool, record: Record, mut rng: StdRng) -> Self {
         let custody = Custody::new(record, terms.max_age, is_master);
-        let part =
-            if is_master { Part::Master(Master::new(&mut rng)) } else { Part::Slave(Slave::default()) };
+        let part = if is_master {
+            Part::Master(Master::new(&terms, &mut rng))
+        } else {
+            Part::Slave(Slave::default())
+        };
         Self { terms, custody, part, rng, job: None }
     }
 

@@ -33,6 +33,16 @@ impl PartialEq for Proof {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark(#[serde(with = "hex")] [u8; 8]);
 
+impl Mark {
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0
+    }
+
+    pub fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self(bytes)
+    }
+}
+
 impl std::fmt::Display for Mark {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(&hex::encode(self.0))
@@ -52,7 +62,7 @@ impl Key {
         &self.0
     }
 
-    pub(crate) fn is_mark(text: &str) -> bool {
+    pub fn is_mark(text: &str) -> bool {
         hex::decode(text).is_ok_and(|bytes| bytes.len() == size_of::<Mark>())
     }
 
