@@ -26,6 +26,8 @@ pub enum StoreError {
     Damaged { path: PathBuf, cause: String },
     #[error("cannot write {0}: the disk is full")]
     DiskFull(PathBuf),
+    #[error("{0} takes no more entries, since its node has stopped")]
+    Stopped(PathBuf),
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: String },
 }

@@ -26,8 +26,8 @@ use std::time::SystemTime;
 
 use keybraid_core::{Batch, Config, RecordKey, Secret};
 
+use audit::Stored;
 pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
-use audit::{Event, Stored};
 pub use error::StoreError;
 use folder::Folder;
 pub use migrate::FORMAT;
@@ -124,10 +124,9 @@ impl Store {
         self.folder.note_rollback()
     }
 
-    /// After a run's last commit. The next start then counts as no gap in the trail.
+    /// After a run's last commit. The next start then counts as no gap in the trail, and until then every write fails.
     pub fn note_stop(&self) -> Result<(), StoreError> {
-        let refused = self.folder.refusals.lock().take();
-        self.folder.record(refused.into_iter().chain([Event::by_the_node(Event::STOPPED)]))
+        self.folder.note_stop()
     }
 
     /// A reader holds the folder's lock until it is dropped.

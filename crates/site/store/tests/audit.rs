@@ -496,3 +496,19 @@ fn a_trail_that_has_lost_its_tip_says_so_once_unless_its_machine_was_replaced() 
     assert_eq!(losses(new_key(&wiped), &none), 1, "nobody replaced it");
     assert_eq!(losses(new_key(&replaced), &first), 0);
 }
+
+/// W1561.
+#[test]
+fn no_writer_can_make_an_orderly_stop_look_like_a_crash() {
+    let (dir, start_ms) = (tempdir().unwrap(), now_ms());
+    let store = open(dir.path(), Retention::default());
+    let trail = store.audit();
+    store.note_stop().unwrap();
+    let late =
+        [trail.record([Event::new("imported", "zoe")]).err(), trail.merge(vec![entry(0, start_ms)]).err()];
+    trail.refused(keybraid_store::audit::Caller::Known("eve".into()), "revoked");
+    drop((store, trail));
+    let store = open(dir.path(), Retention::default());
+    assert!(!gaps(&store, AuditQuery::default()).contains(&GapCause::Crash));
+    assert!(late.iter().all(Option::is_some), "a writer was told that its entry is durable");
+}
