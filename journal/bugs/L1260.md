@@ -9,7 +9,7 @@
 **Fix.** Every reply waits until a second disk has the entries about its keys (`are_entries_copied` in `core/src/service/replies.rs`). A backlog past 20,000 entries leaves memory, and is read back from the node's own trail.
 [The decision](../decisions/copying-the-trail.md) has the options and the cost: 1.7 more syncs and 0.7 ms for each of Tidewater's rekeys.
 
-**What is left** is [L1541](L1541.md). The fix also caused [S1540](S1540.md).
+That left [L1541](L1541.md). The fix also caused [S1540](S1540.md).
 
-**Tests,** in `crates/lab/sim/tests/scripted/trail.rs`: `a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost`, `a_reply_outlasts_a_recorder_whose_disk_hangs_and_waits_for_the_next`,
-`a_long_backlog_leaves_the_nodes_records_and_is_copied_whole` and `a_node_whose_recorder_is_too_far_to_sync_in_time_serves_on_and_copies_afterwards`. `bugs/cases/l1260_backlog_that_leaves_memory.py` has the daemon read a backlog back.
+**Tests,** in `crates/lab/sim/tests/scripted/trail.rs`: `a_recorder_has_who_got_a_key_although_it_crashes_as_the_disk_is_lost`, `a_reply_outlasts_a_recorder_whose_disk_hangs_and_waits_for_the_next` and
+`a_long_backlog_leaves_the_nodes_records_and_is_copied_whole`. `bugs/cases/l1260_backlog_that_leaves_memory.py` has the daemon read a backlog back.

@@ -1,15 +1,23 @@
-# L1541: a node that cannot wait for a recorder loses its last audit entries with its disk
+# L1541: a node whose recorder is far and slow loses its last audit entries with its disk
 
-**Known issue.** A node with no standby serves on while it reaches no recorder, or while that is 75 ms away or more and takes 170 ms to answer with its sync. If it loses its disk before a recorder has synced the copies, no trail says who got those keys. With a far recorder that takes a crash there too, within one sync of the reply. A standby avoids both.
+A node with no standby stopped waiting for a recorder that was 75 ms away or more, once two syncs in a row had taken 170 ms with that. If it then lost its disk as the recorder crashed, no trail said who got those keys.
 
-**Found by** a model reading the fix of [L1260](L1260.md), of which this is what is left.
+**Found by** a model reading the fix of [L1260](L1260.md), of which this was what was left.
 
-**Cause.** `are_entries_copied` lets a reply go if the node is alone, or if `Session::is_too_far`. Both rest on timers: one for the recorder's silence, and one for two late syncs in a row. A full or lossy line can make those late too.
-No alarm tells of a recorder that is too far. A backlog is also lost if the trail's retention drops it first.
+**Cause.** A timer let the reply go (`Session::is_too_far`), since a call has 190 ms and each new call needs a new sync. Refusing would have refused every call for as long as the layout stood.
 
-**Why it is not refused.** A call has 190 ms, and no second disk can answer in that time. Refusing would stop a node that is cut off from giving its slaves the keys that their masters already have.
-With a far recorder it would refuse every call for as long as the layout stands, as [S460](S460.md) does to some: 6 of 400 seeds with slow disks then had a pair refused for good, against 2 ([the decision](../decisions/copying-the-trail.md)).
+**Fix.** Every reply waits for the recorder's sync. A call that runs out of time is refused, and its work serves the next try:
 
-**Fix to try.** Have `--check` refuse a node whose witnesses are all that far, unless it has a standby. That needs round trips and sync times, which the map does not hold. It would leave the node that is cut off, as in [L782](L782.md).
+| Call | What is kept |
+|---|---|
+| `enc_keys` | Its keys, for 3 s. The pair's next like call gets them after a new confirmation, unless a higher ID has left (`service/overdue.rs`). |
+| A retry | The sync that it began |
+| `dec_keys` | That the recorder has a `delivered` for this key and certificate, so the next reply waits for no other |
 
-**Test.** `who_got_a_key_would_outlive_the_disk_of_a_node_that_did_not_wait_for_its_recorder` in `crates/lab/sim/tests/scripted/trail.rs` expects both losses.
+That also ends [S460](S460.md). [The decision](../decisions/copying-the-trail.md#a-far-recorder) has what lost.
+
+**Cost.** In such a layout each first try gets `overloaded`, where a call with no token was served. A near witness or a standby avoids that.
+
+**What is left.** A node that has no recorder at all serves on, which is the limit [L782](L782.md).
+
+**Tests,** in `crates/lab/sim/tests/scripted/trail.rs`: `who_got_a_key_outlives_the_disk_of_a_node_however_far_its_recorder`, `a_node_whose_recorder_is_too_far_to_sync_in_time_serves_the_second_try` and `keys_that_wait_for_a_second_try_…`.

@@ -1,6 +1,4 @@
-# T780: two known issues have only tests that pass whether or not the bug shows
-
-**Known issue.** [W1561](W1561.md) and [W1721](W1721.md) show only by timing. Each needs a fix, or a test in virtual time.
+# T780: some known issues had only tests that pass whether or not the bug shows
 
 **Found by** a model reading the journal against the code.
 
@@ -8,5 +6,7 @@
 
 [S11](S11.md)'s needless takeover must show in virtual time. Its hung calls still show only by timing.
 [P4](P4.md) and [P410](P410.md) must show on real processes, since the simulator has neither the line nor the bound on large calls. Each has a control that holds.
+
+[W1561](W1561.md) and [W1721](W1721.md), the last two, are fixed, each with a test that does not depend on timing.
 
 **Test.** `bugs/cases/t780_tests_that_cannot_fail.py` names each open bug that only such tests mark.

@@ -48,3 +48,17 @@ The driver reads them back a page at a time (`Action::ReadTrail`). Release 0.4.0
 - **A slave's repeat was refused for good,** since it first waited 50 ms for evidence ([S1540](../bugs/S1540.md)).
 - **A full line got sound recorders replaced.** A sync was timed from when its message was sent. Once every call asked for one, a lossy line saw 11 sessions where it had had 1, and 25 of 100 calls were served where 81 had been. A sync is now owed from when its message arrives.
   Two wrong guesses came first: that larger parts of the backlog filled the line, and that a call's entry queued behind a batch's.
+
+## A far recorder
+
+Letting replies go after two late syncs was a loss by timer ([L1541](../bugs/L1541.md)).
+
+| Option | Result |
+|---|---|
+| Always wait, and refuse at the deadline | Every call is refused for as long as the layout stands |
+| Answer late | Not built: every call is to be answered in 200 ms |
+| Have `--check` refuse the layout | Not built: the map has no round trips or sync times, and both change |
+| Issue the next call's keys ahead | Not built: it would serve every call, but enter keys that nobody has asked for |
+| **Refuse, and keep the work for the next try** | Kept. The second try is served, with or without a token. |
+
+At first a recorder counted as far only after two late syncs, as before. Each new session had to learn that again, and refused second tries meanwhile. Now its round trip alone decides, and that only costs or saves a try.

@@ -117,15 +117,15 @@ fn a_trial_of_each_kind_gives_no_wrong_answer() {
     }
 }
 
+/// S460.
 #[test]
-fn every_pair_would_be_served_in_the_end() {
-    let violations = Trial::draw(SLOW_DISK_SEEDS + 355).run(None).violations;
-    assert!(violations.iter().all(|it| it.detail.contains("gets no keys")), "{violations:?}");
-    keybraid_bugs::open_bug("S460", "gets no keys", || assert_eq!(violations, []));
+fn every_pair_is_served_in_the_end() {
+    assert_eq!(Trial::draw(SLOW_DISK_SEEDS + 355).run(None).violations, []);
 }
 
+/// S460.
 #[test]
-fn a_pair_within_a_node_would_be_served_on_slow_disks_with_a_far_recorder() {
+fn a_pair_within_a_node_is_served_on_slow_disks_with_a_far_recorder() {
     let is_served = |round_trip_ms, sync_ms| {
         let mut net = Net::warm();
         net.rekey_for(2 * SECOND, &Pair::a_to_b());
@@ -137,8 +137,7 @@ fn a_pair_within_a_node_would_be_served_on_slow_disks_with_a_far_recorder() {
         })
     };
     assert!(is_served(150.0, 1) && is_served(0.0, 60));
-    let is_served = is_served(150.0, 60);
-    keybraid_bugs::open_bug("S460", "gets no keys", || assert!(is_served, "it gets no keys"));
+    assert!(is_served(150.0, 60), "it gets no keys");
 }
 
 #[test]

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use keybraid_core::{AuditEvent, KeyId, Limits, MILLISECOND, MachineId, NodeId, Refusal, SECOND};
+use keybraid_core::{
+    AuditEvent, KeyId, Limits, MILLISECOND, MachineId, NodeId, Refusal, RequestId, SECOND, Served,
+};
 use keybraid_model::{Conditions, Place};
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
 
@@ -323,52 +325,96 @@ fn a_reply_outlasts_a_recorder_whose_disk_hangs_and_waits_for_the_next() {
     }
 }
 
-/// A round trip and a sync together outlast a call, so it waits only for the confirmation.
-#[test]
-fn a_node_whose_recorder_is_too_far_to_sync_in_time_serves_on_and_copies_afterwards() {
+/// A round trip to any recorder and its sync together outlast a call.
+fn with_far_recorders(round_trip_ms: f64, sync_ms: u64) -> (Net, Pair) {
     let (mut net, pair) = recording(&[]);
-    copied(&mut net, B, AuditEvent::Issued);
-    net.begin(Fault::Line(
-        Conditions { round_trip_ms: 150.0, ..Conditions::default() }.at(Place::Everywhere),
-    ));
-    net.world().sync_time = 60 * MILLISECOND;
-    let ask = |net: &mut Net| {
+    for (node, event) in ENDS {
+        copied(&mut net, R1, event);
+        copied(&mut net, node, event);
+    }
+    net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Everywhere)));
+    net.world().sync_time = sync_ms * MILLISECOND;
+    for _ in 0..30 {
         net.wait(SECOND);
-        net.ask(&pair).ok().map(|served| served.keys[0].0.untagged())
-    };
-    (0..30).for_each(|_| _ = ask(&mut net));
-    let given = BTreeSet::from_iter((0..10).map(|_| ask(&mut net).expect("it is served")));
-    net.wait(SECOND);
-    assert!(copied(&mut net, A, AuditEvent::Issued).is_superset(&given));
+        if let Ok(keys) = net.ask(&pair) {
+            let _ = net.collect(&pair, &keys);
+        }
+    }
+    net.wait(5 * SECOND);
+    (net, pair)
+}
+
+#[track_caller]
+fn at_second_try(net: &mut Net, call: impl Fn(&mut Net) -> Reply) -> Served {
+    call(net).or_else(|_| call(net)).expect("the second try is served")
 }
 
 /// L1541.
 #[test]
-fn who_got_a_key_would_outlive_the_disk_of_a_node_that_did_not_wait_for_its_recorder() {
-    let is_kept = |round_trip_ms, is_cut_off: bool| {
-        let (mut net, pair) = recording(&[]);
-        copied(&mut net, B, AuditEvent::Delivered);
-        net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Everywhere)));
-        net.world().sync_time = 80 * MILLISECOND;
-        for _ in 0..30 {
-            net.wait(SECOND);
-            if let Ok(keys) = net.ask(&pair) {
-                let _ = net.collect(&pair, &keys);
-            }
+fn a_node_whose_recorder_is_too_far_to_sync_in_time_serves_the_second_try() {
+    let (mut net, plain) = with_far_recorders(150.0, 60);
+    for number in 0..10 {
+        let pair = plain.clone().with(|it| it.retry = (number % 2 == 1).then_some([number; 16]));
+        let keys = at_second_try(&mut net, |net| net.ask(&pair));
+        assert!(copied(&mut net, A, AuditEvent::Issued).contains(&keys.keys[0].0.untagged()));
+        if pair.request.retry.is_some() {
+            assert_eq!(at_second_try(&mut net, |net| net.ask(&pair)).keys, keys.keys);
         }
-        let (keys, recorder) = (net.ask(&pair).unwrap(), net.recorder(B).unwrap());
-        net.wait(3 * SECOND);
-        let cut = is_cut_off.then(|| net.begin(Fault::Cut(B, Cut::Everyone)));
-        net.collect_within(5 * SECOND, &pair, &keys);
-        let kills = [net.kill(recorder, DiskFate::Kept), net.kill(B, DiskFate::Empty)];
-        kills.into_iter().chain(cut).for_each(|fault| net.end(fault));
-        net.wait(20 * SECOND);
-        copied(&mut net, B, AuditEvent::Delivered).contains(&keys.keys[0].0.untagged())
-    };
-    assert!(is_kept(0.0, false));
-    for is_kept in [is_kept(110.0, false), is_kept(0.0, true)] {
-        keybraid_bugs::open_bug("L1541", "no trail says", || assert!(is_kept, "no trail says who got a key"));
+        at_second_try(&mut net, |net| net.collect(&pair, &keys));
+        net.wait(SECOND);
     }
+}
+
+/// The checker sees to it that IDs rise.
+#[test]
+fn keys_that_wait_for_a_second_try_are_given_up_once_later_ones_have_left_or_none_comes() {
+    let (mut net, pair) = with_far_recorders(150.0, 60);
+    net.within(10 * SECOND, |net| {
+        net.ask(&pair).is_ok_and(|keys| {
+            at_second_try(net, |net| net.collect(&pair, &keys));
+            true
+        })
+    });
+    net.wait(5 * SECOND);
+    let (before, with_token) =
+        (net.status(A).uncollected_keys, pair.clone().with(|it| it.retry = Some([1; 16])));
+    assert!(net.ask(&pair).is_err());
+    let later = at_second_try(&mut net, |net| net.ask(&with_token));
+    assert!(at_second_try(&mut net, |net| net.ask(&pair)).keys[0].0 > later.keys[0].0);
+    assert!(net.ask(&pair).is_err());
+    net.wait(4 * SECOND);
+    assert_eq!(net.status(A).uncollected_keys, before + 2);
+}
+
+/// The node and its recorder crash as a reply leaves, and the node's disk is lost.
+fn is_entry_kept(
+    (mut net, pair): (Net, Pair),
+    (node, event): (NodeId, AuditEvent),
+    is_cut_off: bool,
+) -> bool {
+    let (mut keys, recorder) = (at_second_try(&mut net, |net| net.ask(&pair)), net.recorder(node).unwrap());
+    net.wait(3 * SECOND);
+    let cut = is_cut_off.then(|| net.begin(Fault::Cut(node, Cut::Everyone)));
+    keys = at_second_try(&mut net, |net| if node == A { net.ask(&pair) } else { net.collect(&pair, &keys) });
+    let kills = [net.kill(recorder, DiskFate::Kept), net.kill(node, DiskFate::Empty)];
+    kills.into_iter().chain(cut).for_each(|fault| net.end(fault));
+    net.wait(20 * SECOND);
+    copied(&mut net, node, event).contains(&keys.keys[0].0.untagged())
+}
+
+/// L1541.
+#[test]
+fn who_got_a_key_outlives_the_disk_of_a_node_however_far_its_recorder() {
+    for (end, round_trip_ms) in ENDS.into_iter().flat_map(|it| [(it, 0.0), (it, 110.0), (it, 160.0)]) {
+        let is_kept = is_entry_kept(with_far_recorders(round_trip_ms, 80), end, false);
+        assert!(is_kept, "no trail says who got a key: {end:?} at {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn who_got_a_key_would_outlive_the_disk_of_a_node_that_was_cut_off() {
+    let is_kept = is_entry_kept(with_far_recorders(0.0, 80), ENDS[1], true);
+    keybraid_bugs::open_bug("L782", "no trail says", || assert!(is_kept, "no trail says who got a key"));
 }
 
 /// S1540. The second and third leave no time for the usual wait for evidence.
@@ -437,5 +483,66 @@ fn the_history_counts_no_retry_after_a_restart() {
         assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
         net.collect_within(5 * SECOND, &pair, &keys);
         assert_eq!(net.world().given, [1, 1], "{node:?} {disk:?}");
+    }
+}
+
+/// Every other node is 4 ms from `A` and back, so `A` pledges its ready keys to its standby.
+fn pledging() -> (Net, [Pair; 2], MachineId) {
+    let at_km = |node| [if node == A.index() { 400.0 } else { 0.0 }, 0.0];
+    let (mut net, pairs) =
+        (Net::cold_at(THREE_PATHS, Limits::default(), at_km), [0, 7].map(|it| Pair::new(it, A, B)));
+    net.wait(20 * SECOND);
+    net.world().add_standby(A);
+    pairs.iter().for_each(|pair| net.rekey_for(4 * SECOND, pair));
+    let active = net.world().resolve(A, Which::Active);
+    [active, active.partner()].into_iter().for_each(|machine| _ = net.world().trail(machine));
+    (net, pairs, active)
+}
+
+fn ask_machine(net: &mut Net, machine: MachineId, pair: &Pair) -> RequestId {
+    net.world().call_machine(machine, Request::Issue(pair.request.clone()), Delivery::Whole)
+}
+
+/// W1721.
+#[test]
+fn a_machine_that_is_cut_off_in_mid_call_enters_no_key_that_its_heir_issues() {
+    let (mut net, [first, second], active) = pledging();
+    net.rekey(&first);
+    let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Side(active.side)));
+    let call = ask_machine(&mut net, active, &first);
+    // The heir soon renumbers the keys that it has not issued.
+    let waiting = ask_machine(&mut net, active.partner(), &second);
+    let heirs = net.finish_asking(&second, waiting).unwrap().unwrap().keys[0].0.untagged();
+    assert!(net.finish_asking(&first, call).unwrap().is_err());
+    net.end(cut);
+    net.wait(3 * SECOND);
+    assert!(net.status(A).machine.covered);
+    for entry in net.world().trail(active).iter().filter(|it| it.id.untagged() == heirs) {
+        assert_eq!(entry.master, second.request.master, "an ID went to two pairs");
+    }
+}
+
+/// L1800. The commit is lost on its way, and the next session begins in time for its reply.
+#[test]
+fn a_standby_has_the_entries_of_a_commit_that_outlasts_its_session() {
+    for is_pledged in [false, true] {
+        let (mut net, pair, active) = match is_pledged {
+            true => {
+                let (net, [pair, _], active) = pledging();
+                (net, pair, active)
+            }
+            false => {
+                let (net, pair) = recording(&[A]);
+                (net, pair, MachineId::first(A))
+            }
+        };
+        net.rekey(&pair);
+        let cut = net.begin(Fault::Cut(A, Cut::Partner));
+        let call = ask_machine(&mut net, active, &pair);
+        net.wait(MILLISECOND);
+        net.end(cut);
+        let id = net.finish_asking(&pair, call).unwrap().unwrap().keys[0].0;
+        let entries = net.world().trail(active.partner()).iter().filter(|it| it.id == id).count();
+        assert_eq!(entries, 1, "pledged: {is_pledged}");
     }
 }

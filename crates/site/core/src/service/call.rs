@@ -30,6 +30,8 @@ pub(super) struct Reply {
     pub to: Caller,
     /// The order, if its keys were taken from a bind that was under way. It starts again if that fails.
     pub unbound: Option<Box<Order>>,
+    /// The order, if the reply is to be [kept](super::overdue) for a next try.
+    pub watched: Option<Box<Order>>,
 }
 
 pub(super) enum Caller {

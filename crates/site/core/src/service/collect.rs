@@ -64,6 +64,7 @@ pub(super) fn look(
                 served: commit.hold(served),
                 to,
                 unbound: None,
+                watched: None,
             }))
         }
     }

@@ -2,6 +2,7 @@
 
 use super::call::{Stage, Step};
 use super::caps::Caps;
+use super::overdue::Overdue;
 use super::queues::Queues;
 use super::replies::{are_entries_copied, for_second};
 use crate::env::Env;
@@ -20,7 +21,7 @@ pub(super) fn look(
     env: &mut Env,
     stocks: &mut Stocks,
     caps: &mut Caps,
-    queues: &mut Queues,
+    (queues, overdue): (&mut Queues, &mut Overdue),
     mut order: Order,
     begun: Option<(Pending, Ticket)>,
 ) -> Step {
@@ -33,6 +34,14 @@ pub(super) fn look(
     // The machine that admitted the caller has yet to hear of it.
     if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
         return Step::refuse(Refusal::CatchingUp);
+    }
+    if begun.is_none() && !env.tenure.lacks_second() && overdue.has_like(request) {
+        if !env.tenure.confirm_since(order.arrived) {
+            return Step::Wait(for_second(env), Stage::Issue(order, None));
+        }
+        if let Some(stage) = overdue.resume(env, stocks, &order) {
+            return Step::GoOn(stage);
+        }
     }
     let (answer, stored, after) = match stocks.replay(env, request) {
         Replay::New => return order_new_keys(env, stocks, caps, queues, order),

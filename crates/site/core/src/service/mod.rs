@@ -9,6 +9,7 @@ mod caps;
 mod collect;
 mod guesses;
 mod issue;
+mod overdue;
 mod queues;
 mod replies;
 mod table;
@@ -18,6 +19,7 @@ use std::collections::VecDeque;
 use call::{Backing, Call, Caller, Reply, Stage, Step};
 use caps::Caps;
 use guesses::Guesses;
+use overdue::Overdue;
 use queues::Queues;
 use table::Table;
 
@@ -45,12 +47,13 @@ pub(crate) struct Service {
     allowances: Allowances,
     guesses: Guesses,
     queues: Queues,
+    overdue: Overdue,
 }
 
 impl Service {
     pub fn new() -> Self {
-        let (arrived, news, covered, caps, allowances, guesses, queues) = Default::default();
-        Self { arrived, table: Table::new(), news, covered, caps, allowances, guesses, queues }
+        let (arrived, news, covered, caps, allowances, guesses, queues, overdue) = Default::default();
+        Self { arrived, table: Table::new(), news, covered, caps, allowances, guesses, queues, overdue }
     }
 
     pub fn issue(&mut self, env: &mut Env, id: RequestId, mut request: IssueRequest) {
@@ -86,6 +89,7 @@ impl Service {
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
         self.review_cover(env, stocks);
+        self.overdue.expire(env, stocks, env.now);
         for call in self.table.take_due(env, std::mem::take(&mut self.news)) {
             self.look(env, stocks, call);
         }
@@ -102,7 +106,8 @@ impl Service {
     }
 
     /// The run is ending, and its successor gets the calls afresh.
-    pub fn stop(self, env: &mut Env, stocks: &mut Stocks) {
+    pub fn stop(mut self, env: &mut Env, stocks: &mut Stocks) {
+        self.overdue.expire(env, stocks, Micros::MAX);
         for call in self.table.into_calls() {
             if matches!(call.stage, Stage::Issue(..) | Stage::Reply(Reply { to: Caller::Master(_), .. })) {
                 call.stage.withdraw(env, stocks);
@@ -126,7 +131,9 @@ impl Service {
                         stocks.common.ledger.pairs.exceeds_quota(env, request),
                     );
                     let unbound = std::mem::take(&mut order.awaits_bind).then(|| order.clone().into());
-                    let reply = Reply { ids, served, to: Caller::Master(Backing::of(env, order)), unbound };
+                    let watched = self.overdue.watch(env, &order);
+                    let reply =
+                        Reply { ids, served, to: Caller::Master(Backing::of(env, order)), unbound, watched };
                     self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));
                 }
                 StockEvent::Refused(id, mut wait, refusal) => {
@@ -143,7 +150,7 @@ impl Service {
         let is_unordered = matches!(call.stage, Stage::Issue(..));
         let (step, timer) = env.with_timer(|env| match call.stage {
             Stage::Issue(order, commit) => {
-                issue::look(env, stocks, &mut self.caps, &mut self.queues, order, commit)
+                issue::look(env, stocks, &mut self.caps, (&mut self.queues, &mut self.overdue), order, commit)
             }
             Stage::Collect(request, arrived) => {
                 collect::look(env, stocks, &mut self.guesses, request, arrived)
@@ -162,6 +169,7 @@ impl Service {
             Step::Answer(Err(Denied::Refused(refusal))) => env.refuse(call.id, refusal),
             Step::Answer(answer) => {
                 let answer = answer.map(crate::journal::Stored::into_inner);
+                answer.iter().for_each(|served| self.overdue.on_served(env, stocks, served));
                 env.out.push(Output::Reply(call.id, answer))
             }
             Step::Ordered => {}
@@ -182,7 +190,7 @@ impl Service {
             call.wait.go_on(&mut env.counters.waits, env.now, what);
             return self.table.push(env, what, call, timer.min(last_look));
         }
-        call.stage.withdraw(env, stocks);
+        self.overdue.keep(env, call.stage).inspect(|stage| stage.withdraw(env, stocks));
         self.queues.leave(call.id);
         let refusal = call.wait.give_up(&mut env.counters.waits, env.now, what);
         self.allowances.refund(call.id);

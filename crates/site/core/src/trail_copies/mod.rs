@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use spilled::Page;
 use spilled::Spilled;
 
-use crate::{AuditEntry, KeyId, Micros, Secret, encoding};
+use crate::{AuditEntry, AuditEvent, KeyId, Micros, Secret, ShortFingerprint, encoding};
 
 /// Once so many wait, half of them are spilled.
 const MOST_IN_MEMORY: usize = 20_000;
@@ -36,6 +36,14 @@ struct Waiting {
     is_at_standby: bool,
     /// A reply has asked this session's recorder to sync it.
     is_hurried: bool,
+}
+
+type Delivery = (KeyId, Option<ShortFingerprint>);
+
+impl Waiting {
+    fn delivery(&self) -> Option<Delivery> {
+        (self.entry.event == AuditEvent::DeliveredCopy).then_some((self.entry.id, self.entry.certificate))
+    }
 }
 
 #[derive(Default)]
@@ -62,8 +70,10 @@ pub(crate) struct TrailCopies {
     has_standby: bool,
     is_wanted: bool,
     wants_sync: bool,
-    /// No call could wait for this recorder's sync, so for the trail it is as good as none.
-    is_too_far: bool,
+    /// This recorder's sync may outlast a call, and then only a next try can be served.
+    pub is_far: bool,
+    /// The last deliveries that such a recorder has stored, oldest first. A slave's next try need wait for no other.
+    delivered: VecDeque<Delivery>,
     /// If replies wait for a recorder, how much of a call's time that leaves.
     pub time_to_spare: Option<Micros>,
 }
@@ -164,14 +174,17 @@ impl TrailCopies {
 
 /// For a reply.
 impl TrailCopies {
-    /// Whether each entry about these keys is on a second disk, in a commit that waits for one, or past waiting for.
+    /// Whether each entry about these keys is on a second disk, or in a commit that waits for one.
     /// The recorder is asked to sync any that needs it.
     pub fn let_reply_go(&mut self, ids: impl IntoIterator<Item = KeyId>) -> bool {
         let mut are_stored = true;
         for id in ids.into_iter().map(KeyId::untagged) {
             for (_, serial) in self.by_key.range((id, 0)..=(id, Serial::MAX)) {
-                let is_covered =
-                    |it: &Waiting| it.is_at_standby || self.has_standby && it.commit > self.durable;
+                let is_covered = |it: &Waiting| {
+                    it.is_at_standby
+                        || self.has_standby && it.commit > self.durable
+                        || it.delivery().is_some_and(|it| self.delivered.contains(&it))
+                };
                 let Some(it) = self.waiting.get_mut(serial).filter(|it| !is_covered(it)) else { continue };
                 are_stored = false;
                 if !std::mem::replace(&mut it.is_hurried, true) {
@@ -180,7 +193,7 @@ impl TrailCopies {
                 }
             }
         }
-        are_stored || self.is_too_far
+        are_stored
     }
 }
 
@@ -213,7 +226,7 @@ impl TrailCopies {
     pub fn on_new_session(&mut self) {
         self.waiting.values_mut().for_each(|it| it.is_hurried = false);
         self.backlog = self.waiting.keys().copied().collect();
-        (self.fresh, self.unstored, self.wants_sync, self.is_too_far) = Default::default();
+        (self.fresh, self.unstored, self.wants_sync, self.is_far) = Default::default();
         self.time_to_spare = None;
     }
 
@@ -256,12 +269,14 @@ impl TrailCopies {
     }
 
     /// Returns whether that is news.
-    pub fn on_stored(&mut self, number: u64, is_too_far: bool) -> bool {
-        self.is_too_far = is_too_far;
+    pub fn on_stored(&mut self, number: u64, is_far: bool) -> bool {
+        self.is_far = is_far;
         let before = self.unstored.len();
         while let Some((_, serial)) = self.unstored.pop_front_if(|(sent, _)| *sent <= number) {
+            self.delivered.extend(self.waiting.get(&serial).filter(|_| is_far).and_then(Waiting::delivery));
             self.forget(serial);
         }
+        self.delivered.drain(..self.delivered.len().saturating_sub(if is_far { MOST_PER_SHEAF } else { 0 }));
         self.unstored.len() < before
     }
 

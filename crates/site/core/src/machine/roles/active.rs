@@ -25,8 +25,8 @@ use crate::tenure::Second;
 use crate::view::register::Member;
 use crate::wire::{Incarnation, MachineMessage, Position};
 use crate::{
-    Batch, DamagedRecord, Denied, Grade, HAND_OVER_WITHIN, Input, MILLISECOND, Micros, Node, NodeId, Output,
-    Refusal, RequestId, SECOND,
+    AuditEntry, AuditEvent, Batch, DamagedRecord, Denied, Grade, HAND_OVER_WITHIN, Input, MILLISECOND,
+    Micros, Node, NodeId, Output, Refusal, RequestId, SECOND,
 };
 
 /// Shorter than the standby's patience, so that a cut between two that are serving costs no takeover.
@@ -47,7 +47,6 @@ const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 
 /// A commit that the node waits for.
-#[derive(Clone, Copy)]
 struct Commit {
     /// [`u64::MAX`] while it is [held](Held).
     write: u64,
@@ -59,6 +58,8 @@ struct Commit {
     /// When this disk was found to have it, and when the partner's was.
     stored_here: Option<Micros>,
     stored_there: Option<Micros>,
+    /// For a partner that begins a session before it ends. A copy has only the records.
+    entries: Vec<AuditEntry>,
 }
 
 /// A commit that this machine's disk gets only once the standby has it, or is no member.
@@ -67,7 +68,7 @@ struct Commit {
 /// finished or another pair's. The standby's sync takes as long as both steps here, so no call waits longer.
 struct Held {
     batch: Batch,
-    /// `None` if this session has yet to be sent it.
+    /// `None` while there is no session.
     mark: Option<Mark>,
 }
 
@@ -278,8 +279,23 @@ impl Active {
             || planted::has(Bug::ResumeAfterTakeover);
         if self.standby.is_none() && is_welcome && parts.port.has_partner() {
             let is_same = candidate.disk == parts.disk.place && !candidate.disk.has_more;
-            self.standby = Some(Standby::new(&mut parts.port, line, candidate, !is_same));
+            let mut standby = Standby::new(&mut parts.port, line, candidate, !is_same);
+            self.repeat_commits(&mut parts.port, &mut standby, candidate.disk.position);
+            self.standby = Some(standby);
             self.partner_behind = Some((FIRST_MARK, now, now));
+        }
+    }
+
+    /// A new session goes on from this disk's records. It must also be sent what else of the commits under way a disk at
+    /// `theirs` lacks, ahead of any copy, which would undo a held commit and leave its entries.
+    fn repeat_commits(&mut self, port: &mut Port, standby: &mut Standby, theirs: Position) {
+        for commit in self.commits.iter_mut() {
+            let is_there = commit.position.incarnation == theirs.incarnation && commit.position <= theirs;
+            let audit = if is_there { Vec::new() } else { commit.entries.clone() };
+            let held = self.held.as_mut().filter(|_| commit.write == u64::MAX);
+            let writes = held.as_ref().map_or_else(Vec::new, |held| held.batch.writes.clone());
+            commit.mark = standby.commit(port, &Batch { writes, audit });
+            held.into_iter().for_each(|held| held.mark = Some(standby.mark()));
         }
     }
 
@@ -444,16 +460,14 @@ impl Active {
         parts.port.out.extend(cleared);
         let (batch, counts, unissued, ledger) = node.stop(self.is_in_step(parts));
         parts.disk.preload.discard(ledger);
-        // A standby that lacks a commit must be sent no later one.
-        if self.held.as_ref().is_some_and(|held| held.mark.is_none()) {
-            self.standby = None;
-        }
         self.write(parts, batch);
         // A partner that has taken over unheard lacks the last commits, and counts those keys itself.
         if self.is_alone() || self.standby.is_some() {
             parts.port.out.extend(counts.into_iter().map(|count| Action::Node(Output::Count(count))));
         }
-        if let Some(Held { batch, .. }) = self.held.take() {
+        // An heir that lacks it may give its keys to other pairs. Only what has left the node stays true without it.
+        if let Some(Held { mut batch, .. }) = self.held.take() {
+            batch.audit.retain(|entry| entry.event == AuditEvent::Resent);
             parts.disk.write(Batch { writes: Vec::new(), ..batch });
         }
         if let Some(standby) = &mut self.standby {
@@ -772,7 +786,8 @@ impl Active {
         parts.disk.mark(&mut batch, place);
         let mark =
             self.standby.as_mut().map_or(FIRST_MARK, |standby| standby.commit(&mut parts.port, &batch));
-        let mut write = u64::MAX;
+        let (mut write, entries) =
+            (u64::MAX, if parts.port.has_partner() { batch.audit.clone() } else { Vec::new() });
         match &mut self.held {
             // Only a run's last can follow one that is held.
             Some(held) => held.batch.audit.append(&mut batch.audit),
@@ -784,21 +799,15 @@ impl Active {
         let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
         let position = place.unwrap_or(parts.disk.place).position;
         let began = parts.port.time();
-        let commit = Commit { write, mark, position, ticket, began, stored_here: None, stored_there: None };
+        let commit =
+            Commit { write, mark, position, ticket, began, stored_here: None, stored_there: None, entries };
         self.commits.begin(began, commit);
     }
 
     fn release_held(&mut self, parts: &mut Parts) {
-        let Some((held, commit)) = self.held.as_mut().zip(self.commits.iter_mut().next_back()) else {
+        let Some((held, commit)) = self.held.as_ref().zip(self.commits.iter_mut().next_back()) else {
             return;
         };
-        // A new session's copy is of this disk, and so lacks it.
-        if let Some(standby) =
-            self.standby.as_mut().filter(|it| held.mark.is_none() && it.synced >= FIRST_MARK)
-        {
-            let batch = Batch { writes: held.batch.writes.clone(), ..Batch::default() };
-            (commit.mark, held.mark) = (standby.commit(&mut parts.port, &batch), Some(standby.mark()));
-        }
         let has_arrived = self.standby.as_ref().zip(held.mark).is_some_and(|(it, mark)| it.confirmed >= mark);
         if let Some(held) = self.held.take_if(|_| has_arrived || self.partner == Partner::Out) {
             commit.write = parts.disk.write(held.batch);

@@ -164,7 +164,7 @@ impl Recorder {
         self.lack.take_if(|_| !has_failed);
         if let Some(session) = &self.session {
             let round_trip = parts.election.round_trip(session.recorder.machine);
-            node.on_copies_stored(session.stored, session.is_too_far(round_trip));
+            node.on_copies_stored(session.stored, Session::is_far(round_trip));
             node.trail_copies().time_to_spare = is_second.then(|| session.time_to_spare(round_trip));
         }
         // A successor of a view that names another would not seal this one.

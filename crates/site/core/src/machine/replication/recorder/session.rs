@@ -68,8 +68,6 @@ pub(in crate::machine) struct Session {
     unconfirmed: VecDeque<(u64, Micros, Entry)>,
     unstored: VecDeque<Unstored>,
     last_ticket: Ticket,
-    /// How many urgent entries in a row were stored too late.
-    late_syncs: u32,
     /// From when the last urgent entry was sent until word came that it was stored.
     last_sync_took: Micros,
     /// Word of a gap that it saw up to this entry is out of date.
@@ -102,7 +100,6 @@ impl Session {
             unconfirmed: VecDeque::new(),
             unstored: VecDeque::new(),
             last_ticket: Ticket::default(),
-            late_syncs: 0,
             last_sync_took: 0,
             resent_to: 0,
             stored: 0,
@@ -119,9 +116,9 @@ impl Session {
         matches!(self.copy, Copy::Sent(last) if last <= self.stored)
     }
 
-    /// Whether its syncs keep coming too late because of its distance. A near one that is as late gets replaced.
-    pub fn is_too_far(&self, round_trip: Micros) -> bool {
-        self.late_syncs >= 2 && round_trip >= TOO_LATE - TOO_SLOW
+    /// Whether a sound disk's sync can come too late from that distance. A near one that is as late gets replaced.
+    pub fn is_far(round_trip: Micros) -> bool {
+        round_trip >= TOO_LATE - TOO_SLOW
     }
 
     /// How long a call can wait for something else first, and still have this recorder's answer in time.
@@ -154,8 +151,6 @@ impl Session {
         {
             self.stored_ticket = ticket;
             self.last_sync_took = port.time() - sent_at;
-            self.late_syncs =
-                if self.last_sync_took >= TOO_LATE { self.late_syncs.saturating_add(1) } else { 0 };
         }
         if lacks > Some(self.resent_to) {
             self.resent_to = self.sent;

@@ -1,0 +1,129 @@
+//! Keeps the work of a master's call for his next try, where a far recorder cannot sync within one call.
+//!
+//! No reply leaves before that sync, and each new call would need a new one. So the call is refused in time, and its keys
+//! wait. The pair's next like call then needs only a confirmation.
+
+use std::collections::BTreeMap;
+
+use super::call::{Backing, Caller, Reply, Stage};
+use crate::env::Env;
+use crate::stock::{Order, Stocks};
+use crate::{AppName, IssueRequest, KeyId, Micros, SECOND, Served};
+
+/// It comes out of the keys' lifetime.
+const KEPT_FOR: Micros = 3 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Overdue(BTreeMap<[AppName; 2], Pair>);
+
+#[derive(Default)]
+struct Pair {
+    /// Oldest first, each with its request and when it is given up.
+    kept: Vec<(IssueRequest, Stage, Micros)>,
+    /// The highest that a reply has had since the pair was entered here.
+    sent: KeyId,
+    until: Micros,
+}
+
+fn names(request: &IssueRequest) -> [AppName; 2] {
+    [request.master.clone(), request.slave.clone()]
+}
+
+fn is_like(a: &IssueRequest, b: &IssueRequest) -> bool {
+    let terms = |it: &IssueRequest| {
+        let paths = (it.grade.shielded, it.refuse_single_path, it.slave_accepts_single_path);
+        (it.slave_node, it.count, it.key_bytes, it.retry, it.revoked, it.certificate, paths)
+    };
+    terms(a) == terms(b)
+}
+
+impl Overdue {
+    /// The order has just been filled. Returns it if its reply may have to be kept.
+    pub fn watch(&mut self, env: &Env, order: &Order) -> Option<Box<Order>> {
+        env.journal.copies.is_far.then(|| {
+            self.0.entry(names(&order.request)).or_default().until = env.now + KEPT_FOR;
+            order.clone().into()
+        })
+    }
+
+    /// The call has run out of time. Gives it back unless it is kept.
+    pub fn keep(&mut self, env: &mut Env, stage: Stage) -> Option<Stage> {
+        let (request, pair) = match &stage {
+            Stage::Reply(Reply { watched: Some(order), .. }) => {
+                (&order.request, self.0.get_mut(&names(&order.request)))
+            }
+            Stage::Issue(order, Some(_)) if env.journal.copies.is_far => {
+                (&order.request, Some(self.0.entry(names(&order.request)).or_default()))
+            }
+            _ => return Some(stage),
+        };
+        let Some(pair) = pair else { return Some(stage) };
+        pair.until = env.now + KEPT_FOR;
+        pair.kept.push((request.clone(), stage, pair.until));
+        None
+    }
+
+    pub fn has_like(&self, request: &IssueRequest) -> bool {
+        let pair = (!self.0.is_empty()).then(|| self.0.get(&names(request))).flatten();
+        pair.is_some_and(|pair| pair.kept.iter().any(|(kept, ..)| is_like(kept, request)))
+    }
+
+    /// How this order goes on from an earlier call. The run must have been confirmed since the order came.
+    pub fn resume(&mut self, env: &mut Env, stocks: &mut Stocks, order: &Order) -> Option<Stage> {
+        let pair = self.0.get_mut(&names(&order.request))?;
+        loop {
+            let place = pair.kept.iter().position(|(kept, ..)| is_like(kept, &order.request))?;
+            let (request, stage, _) = pair.kept.remove(place);
+            // Its keys are in the stock of the grade that it had then.
+            let order = Order { request, is_charged: true, ..order.clone() };
+            match stage {
+                Stage::Issue(_, begun) => return Some(Stage::Issue(order, begun)),
+                Stage::Reply(mut reply) if reply.ids[0] > pair.sent && are_whole(env, stocks, &reply.ids) => {
+                    let backing = match &mut reply.to {
+                        Caller::Master(Backing::Confirmed { order, .. } | Backing::Destination(order)) => {
+                            Some(order)
+                        }
+                        _ => None,
+                    };
+                    for earlier in backing.into_iter().chain(&mut reply.unbound).chain(&mut reply.watched) {
+                        **earlier = order.clone();
+                    }
+                    pair.until = env.now + KEPT_FOR;
+                    return Some(Stage::Reply(reply));
+                }
+                outdated => outdated.withdraw(env, stocks),
+            }
+        }
+    }
+
+    /// A master is being sent these, so no lower ID may follow.
+    pub fn on_served(&mut self, env: &Env, stocks: &Stocks, served: &Served) {
+        let ledger = &stocks.common.ledger;
+        if let Some((id, _)) = served.keys.last().filter(|_| !self.0.is_empty())
+            && let Some(stock) = ledger.locate(env.me(), id.untagged())
+            && let Some(issued) =
+                ledger.get(stock, id.untagged()).and_then(|held| held.stored.issued.as_ref())
+            && let Some(pair) = self.0.get_mut(&[issued.master.clone(), issued.slave.clone()])
+        {
+            pair.sent = pair.sent.max(*id);
+        }
+    }
+
+    /// Gives up what has waited until `now`.
+    pub fn expire(&mut self, env: &mut Env, stocks: &mut Stocks, now: Micros) {
+        self.0.retain(|_, pair| {
+            let expired = pair.kept.extract_if(.., |(.., until)| *until <= now);
+            expired.for_each(|(_, stage, _)| stage.withdraw(env, stocks));
+            now < pair.until
+        });
+    }
+}
+
+fn are_whole(env: &Env, stocks: &Stocks, ids: &[KeyId]) -> bool {
+    let ledger = &stocks.common.ledger;
+    ids.iter().map(|id| id.untagged()).all(|id| {
+        let stock = ledger.locate(env.me(), id).filter(|stock| !ledger.expires_soon(*stock, id));
+        stock.and_then(|stock| ledger.get(stock, id)).is_some_and(|held| held.stored.key.is_some())
+            && ledger.time_left(env, id).is_some_and(|left| left >= SECOND)
+    })
+}
