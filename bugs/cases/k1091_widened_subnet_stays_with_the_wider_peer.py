@@ -28,15 +28,17 @@ def after_wg_set_and_a_restart(control: bool) -> Faults:
             west.start_agent()
             wait_for("both tunnels", lambda: west.metric("keyed") == east.metric("keyed") == 2 and west.reaches_far_end())
 
-        def reaches_plant() -> int:
+        def reaches_office() -> int:
             west.run("ping", "-c1", "-W0.3", "-I", "10.1.0.1", "10.2.6.1")
-            return east.count("plant")
+            return east.count("office")
 
         start_with(first)
-        within(30, lambda: "10.2.0.0/16" not in west.wg("show", "allowed-ips"))
+        first_list = west.wg("show", "allowed-ips")
         west.end("agent")
         west.wg("set", "peer", public_key(3), "allowed-ips", second)
         start_with(second)
-        if not within(15, reaches_plant):
-            yield f"in 15 s the plant got none of its packets, and {east.count('office')} went to the office"
+        if within(8, reaches_office):
+            yield "the plant's packets went to the office"
+        if any("10.2.0.0/16" not in it for it in (first_list, west.wg("show", "allowed-ips"))):
+            yield "the agent has changed the office's allowed IPs"
         print(west.wg("show", "allowed-ips"))

@@ -71,8 +71,8 @@ def a_renamed_child_goes_on(control: bool) -> Faults:
     """East's agent is down, so no new key comes. The control keeps the name."""
     with up(diamond()) as net:
         west, east = Site.both(net)
-        subnets = ["10.1.0.0/16", "fd01::/64"], ["fd02::/64", "10.2.7.0/24"]
-        must(east.run("ip", "address", "add", "10.2.7.1/32", "dev", "lo"))
+        subnets = ["10.1.0.0/16", "fd01::/64"], ["fd02::/64", "10.3.7.0/24"]
+        must(east.run("ip", "address", "add", "10.3.7.1/32", "dev", "lo"))
         for site in west, east:
             must(site.run("ip", "address", "add", f"fd0{site.here}::1/128", "dev", "lo"))
             site.start_strongswan()
@@ -80,7 +80,7 @@ def a_renamed_child_goes_on(control: bool) -> Faults:
             site.start_agent()
 
         def reaches_the_lab() -> bool:
-            return not west.run("ping", "-qc1", "-W0.3", "-I", "10.1.0.1", "10.2.7.1").returncode
+            return not west.run("ping", "-qc1", "-W0.3", "-I", "10.1.0.1", "10.3.7.1").returncode
 
         wait_for("the tunnels", lambda: west.metric("keyed") == east.metric("keyed") == 2 and reaches_the_lab())
         wait_for("its record", lambda: '"trial":null' in Path("/run/west-agent/plant.json").read_text())

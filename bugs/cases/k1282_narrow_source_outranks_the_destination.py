@@ -74,7 +74,7 @@ def a_wider_session_from_the_file_before() -> Faults:
             yield "the office does not come back"
 
 
-@bug("K1282", "open", "went by the office's session", seconds=15, root=True, programs=PROGRAMS)
+@bug("K1282", "fixed", seconds=15, root=True, programs=PROGRAMS)
 def in_the_refused_layout(control: bool) -> Faults:
     """The office has the wider far subnet, but the narrower near one. In the control both have the same near one."""
     office = ["10.1.0.0/16" if control else "10.1.0.0/24"], ["10.2.0.0/16"]

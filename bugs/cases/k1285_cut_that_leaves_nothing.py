@@ -1,7 +1,7 @@
 """A WireGuard tunnel's traffic takes no other tunnel, unless that names the destination as closely (docs/tunnels.md)."""
 
 from bugs.cases.k948_rekey_hands_traffic_to_another_peer import PROGRAMS, WATCH, plant
-from bugs.rig import Faults, bug, diamond, must, up, wait_for, within
+from bugs.rig import Faults, bug, diamond, must, up, wait_for
 from bugs.rig.tunnels import Site, public_key
 
 
@@ -26,7 +26,6 @@ def while_a_peer_is_missing(control: bool) -> Faults:
         for site in west, east:
             site.start_agent()
         wait_for("the office", lambda: west.metric("keyed") and east.metric("keyed"))
-        within(10, lambda: "10.2.0.0/16" not in west.wg("show", "allowed-ips"))
         west.wg("set", "peer", public_key(3), "remove")
         west.run("ping", "-c20", "-i0.25", "-W0.3", "-I", "10.1.0.1", "10.2.7.1")
         print(net.log("west-agent"))

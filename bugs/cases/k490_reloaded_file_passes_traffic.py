@@ -40,3 +40,20 @@ def both_files_are_loaded_as_the_agents_stop() -> Faults:
             site.wg("setconf", site.folder / "wg.conf")
         if within(7, west.reaches_far_end):
             yield "traffic passes under no key of the network's"
+
+
+@bug("K490", "fixed", seconds=20, root=True, programs=PROGRAMS)
+def files_with_no_key_that_nobody_has_checked() -> Faults:
+    with up(diamond()) as net:
+        west, east = Site.both(net)
+        for site in west, east:
+            site.start_wireguard(re.sub("PresharedKey.*", "", site.wireguards_file()))
+            site.write_settings(site.wireguard())
+            site.start_agent()
+        wait_for("a key", lambda: west.metric("keyed") and east.metric("keyed"))
+        for site in west, east:
+            site.end("agent")
+        for site in west, east:
+            site.wg("setconf", site.folder / "wg.conf")
+        if within(7, west.reaches_far_end):
+            yield "traffic passes under no key of the network's"

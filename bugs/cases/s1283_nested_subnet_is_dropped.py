@@ -15,7 +15,7 @@ def start(net: Net, senders: list[str]) -> tuple[Site, Site]:
     must(east.run("ip", "address", "add", "10.2.7.1/32", "dev", "lo"))
     for site in west, east:
         site.start_strongswan()
-        write_settings(site, OFFICE, (senders, PLANT))
+        write_settings(site, (WEST, ["10.2.0.0/22"]), (senders, PLANT))
         site.start_agent()
     wait_for(
         "the tunnels",

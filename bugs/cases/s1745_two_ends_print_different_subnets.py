@@ -15,7 +15,7 @@ def holds(subnets: list[str], address: str) -> bool:
     return any(ip_address(address) in ip_network(it) for it in subnets)
 
 
-@bug("S1745", "open", "no tunnel", seconds=5, root=True, programs=["nft"])
+@bug("S1745", "fixed", seconds=5, root=True, programs=["nft"])
 def for_three_tunnels() -> Faults:
     at_west: Tunnels = {
         "lab": [(["10.1.0.0/16"], ["10.2.0.0/17"])],

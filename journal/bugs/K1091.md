@@ -6,14 +6,12 @@
 
 **How it showed.** The office had 10.2.0.0/16, and the plant 10.2.7.0/24. The plant grew to 10.2.6.0/23, by `wg set` and in the agent's file, and the agent restarted. For the 15 s that followed, the office decrypted the packets for 10.2.6.1 and the plant got none, in 3 of 3 runs. With the /23 from the start, the plant got them. So it did in a build from before the fix of [K948](K948.md).
 
-**Cause.** That fix cuts the office's /16 into pieces, among them 10.2.6.0/24, which outranks the plant's /23. `around` (`crates/tunnel/src/devices/enclaves.rs`) looks only at the enclaves inside a piece, so it keeps a piece that lies inside an enclave.
+**Cause.** That fix cut the office's /16 into pieces, among them 10.2.6.0/24, which outranks the plant's /23. The cut kept a piece that lay inside another tunnel's subnet.
 
 **The same mistake elsewhere.** Read, not run: a new peer whose subnet holds a piece, such as a /20 around the plant.
 
-**Fix.** The wider tunnel's peer also gives up each allowed IP that lies within an enclave.
+**Fix.** The cut is deleted, so no piece can outrank any peer. A nested layout is barred, as in [K948](K948.md).
 
-**Not covered.** Read, not run: a piece still outranks a later peer that the agent does not guard, or whose subnet lies outside the wider tunnel's `subnets`, until WireGuard's file is reloaded.
-
-**Cost.** None to traffic. It was not timed.
+**Cost.** That of K948.
 
 **Test.** `bugs/cases/k1091_widened_subnet_stays_with_the_wider_peer.py`.

@@ -10,8 +10,8 @@
 
 **The same mistake elsewhere.** A subnet that is added to `local_ts`.
 
-**Fix.** The firewall gets the live children's subnets in place of their names, as soon as a key is kept, and passes by source and destination together.
+**Fix.** The packets that two nested tunnels can match are dropped until the layout is rewritten, as in [K1282](K1282.md).
 
-**Cost.** A tunnel inside another's subnet keeps its extra rules while it is up, so a packet can meet one rule for each of the agent's children. If the other end narrows such a tunnel to a port or a range, that part passes nothing. Packets' speed was not timed.
+**Cost.** That of K1282.
 
 **Test.** `bugs/cases/k1092_new_subnet_takes_a_wider_tunnel.py`.

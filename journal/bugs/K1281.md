@@ -8,8 +8,8 @@
 
 **Cause.** IKE narrows the office's child to what the other end lists. `ways_out` in `Table::keyless` (`crates/tunnel/src/devices/table.rs`) ranks it by those live subnets, so the other end decides how closely it names a destination.
 
-**Fix.** The firewall follows strongSwan's own choice among the live children (`crates/tunnel/src/devices/nested.rs`). It drops a packet unless this end's file gives the winner's tunnel its destination as closely, or makes it win ([S1301](S1301.md)). Until an agent has seen a new session, [K960](K960.md) applies.
+**Fix.** The packets that two nested tunnels can match are dropped until the layout is rewritten, as in [K1282](K1282.md).
 
-**Cost.** That traffic stops until the files are mended, although its tunnel has a key, and no log says why. Packets' speed was not timed.
+**Cost.** That of K1282.
 
 **Test.** `bugs/cases/k1281_other_end_narrows_the_wider_tunnel.py`.

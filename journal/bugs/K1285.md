@@ -8,6 +8,6 @@
 
 **Cause.** `Interface::allow_ips` (`crates/tunnel/src/devices/wireguard.rs`) writes `AllowedIPs = ` with an empty list, which `wg` refuses.
 
-**Fix.** An empty list goes by `wg set`, at no cost.
+**Fix.** The cut is deleted ([K948](K948.md)).
 
 **Test.** `bugs/cases/k1285_cut_that_leaves_nothing.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** `--check` works out which packets no child would have, names a child for them, and says what happens without it.
 
-**Not covered.** `--check` sees only today's file, so it passes one that leaves such a child out.
+**Not covered.** `--check` sees only today's file, so it passes one that leaves such a child out. An agent cannot tell that from a subnet that was given up on purpose, so the manual says it.
 
 **Test.** `bugs/cases/k1744_printed_subnets_leave_traffic_unguarded.py`.

@@ -6,7 +6,10 @@
 
 **Cause.** The kernel cannot see a peer's key, and learns that the agent has gone only by a timeout. A shorter one would drop handshakes whenever a busy machine held the agent up.
 
-**Fix.** `--check` reads WireGuard's own file. It [refuses](../decisions/unsafe-tunnel-layouts.md) `SaveConfig`, and a peer whose `PresharedKey` does not begin as its `PublicKey` does. So two files that pass share no key. Root at both ends stays trusted: by `wg set` he can still give both one.
+**Fix.** `--check` reads WireGuard's own file. It [refuses](../decisions/unsafe-tunnel-layouts.md) `SaveConfig`, and a peer whose `PresharedKey` does not begin as its `PublicKey` does. So two files that pass share no key.
+An agent bars a tunnel whose file has `SaveConfig` or no key, checked or not.
+
+**Limits.** Root at both ends stays trusted: he can give both one key, by `wg set` or by files that `--check` refuses. An agent only logs a key of the wrong form, or a file that it cannot find, since barring those would stop every tunnel that follows release 0.4.0's manual.
 
 **Cost.** Each such file needs a new key once, and one that is elsewhere must be named.
 

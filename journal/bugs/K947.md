@@ -9,8 +9,8 @@
 **Cause.** It is [K961](K961.md), for IPsec. strongSwan ranks a drop policy below every other, whatever their subnets: in the kernel, the guard of a /24 got priority 579519, and a trap for a /8 got 387712, which wins.
 The firewall passes whatever IPsec takes, and all IPsec tunnels share one lease, which a tunnel with no key does not shorten.
 
-**Fix.** A tunnel inside another's subnets has its traffic dropped while it has no key in use. The 2 s in which a lost session goes unnoticed are part of [K960](K960.md).
+**Fix.** The packets that two nested tunnels can match are dropped until the layout is rewritten, as in [K1282](K1282.md).
 
-**Cost.** Such a tunnel opens about 0.3 s later after a stop.
+**Cost.** That of K1282.
 
 **Test.** `bugs/cases/k947_ipsec_traffic_takes_a_wider_tunnel.py`, which showed the bug before the fix.

@@ -1,7 +1,5 @@
 # K948: with nested WireGuard peers, a reload can hand one's packets to the other
 
-**Known issue.** `--check` refuses nested peers, but an agent still runs them. A reload of WireGuard's file undoes the agent's cut. If the narrower peer is then missing, the wider gets its packets until an agent looks: within 2 s, or with no agent until the firewall's lease ends. A wider peer that no tunnel names is never cut. Use the subnets that `--check` prints.
-
 **Found by** a model testing the clients and connectors.
 
 **Promise.** A WireGuard tunnel's traffic [takes no other tunnel](../../docs/tunnels.md#the-firewall), unless that names the destination as closely.
@@ -15,10 +13,10 @@ With a rekey each second and no fault, the office decrypted one or two of those 
 **The same mistake elsewhere.** Read, not run: the wider peer may also send from the narrower one's addresses meanwhile.
 
 **Fix.** `--check` [refuses](../decisions/unsafe-tunnel-layouts.md) nested subnets on one interface: in the agent's file, in WireGuard's, or on the live interface. It prints disjoint ones.
-An agent that runs such a layout all the same parks the peer's `AllowedIPs` with a stand-in during a rekey, and cuts the narrower tunnel's subnets out of the wider one's `AllowedIPs` (`devices/enclaves.rs`). It also has the firewall drop what a look shows going to a wider peer.
+An agent makes the same check, and has the firewall drop the narrower subnet both ways for as long as the layout lasts. So nothing waits for a look after a peer goes. The package restarts no agent whose layout is refused.
 
-**What lost.** Deleting the cut, whose pieces caused [K1091](K1091.md), [S1110](S1110.md) and [K1285](K1285.md). The firewall alone acts only after a look, so a removed peer's packets leaked for up to 2 s, where release 0.4.0 leaked none.
+**What lost.** Cutting the narrower subnet out of the wider peer's `AllowedIPs`, which a reload undid, and whose pieces caused [K1091](K1091.md), [S1110](S1110.md) and [K1285](K1285.md). Also dropping only what a look showed going astray, which leaked until that look.
 
-**Cost.** Nested layouts must be rewritten. Until then, the cut's pieces stay until WireGuard's file is reloaded.
+**Cost.** The narrower tunnel of a nested layout passes nothing until that is rewritten.
 
-**Test.** `bugs/cases/k948_rekey_hands_traffic_to_another_peer.py`, and those in `layout.rs`, `devices/enclaves.rs` and `devices/allowed_ips.rs`.
+**Test.** `bugs/cases/k948_rekey_hands_traffic_to_another_peer.py`, and those in `layout.rs` and `devices/allowed_ips.rs`.

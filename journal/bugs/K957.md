@@ -8,8 +8,8 @@
 
 **Cause.** The fixes of [S645](S645.md) and [K947](K947.md) meet. A tunnel counts as keyed while a child is awaited, and `Table::keyless` (`crates/tunnel/src/devices/table.rs`) judges by tunnel. Unlike in [K960](K960.md), no later look ends it.
 
-**Fix.** The firewall is told which children are up, and drops another's traffic unless its own tunnel would carry that. An agent that restarts asks strongSwan before it first writes the table.
+**Fix.** The packets that two nested tunnels can match are dropped until the layout is rewritten, as in [K1282](K1282.md).
 
-**Cost.** A child that comes up late at the slave, inside another tunnel's subnet, is blocked until the next look, within 2 s.
+**Cost.** That of K1282.
 
 **Test.** `bugs/cases/k957_new_child_takes_a_wider_tunnel.py`, which showed the bug before the fix.

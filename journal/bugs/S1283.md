@@ -8,6 +8,6 @@
 
 **Cause.** The live child has only the /16, so the /24 goes to the chain `keyless_N_wider` (`Table::keyless`, `crates/tunnel/src/devices/table.rs`). There the two tunnels' /16s tie, and the office's `drop` comes first by its name.
 
-**Fix.** That of [K1281](K1281.md), which has the cost.
+**Fix.** The firewall no longer ranks sessions. A tunnel may list a subnet inside another of its own, and nested tunnels are barred as in [K1282](K1282.md).
 
 **Test.** `bugs/cases/s1283_nested_subnet_is_dropped.py`.

@@ -8,8 +8,8 @@
 
 **Cause.** It is the cost of that fix, in a common layout. At east, the default route's tunnel has the closer `remote_ts`, but strongSwan prefers the site's child, so `ways` (`crates/tunnel/src/devices/nested.rs`) drops the answers. Yet both tunnels lead to the same peer, and the requests rightly came by the site's. The manual advises a `local_ts` that is no wider, which a default route cannot have. The agent takes the file, and `keyed` stays at 1.
 
-**Fix.** While both tunnels are up, the firewall passes what this end's own file gives to the other one.
+**Fix.** `--check` prints subnets under which both tunnels work, the same at both ends. Until they are taken, the layout is barred as in [K1282](K1282.md).
 
-**Cost.** [K1282](K1282.md) is open again.
+**Cost.** That of K1282.
 
 **Test.** `bugs/cases/s1301_default_route_stops_the_site_tunnel.py`.

@@ -1,11 +1,9 @@
 # S1745: for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
 
-**Known issue.** Some packets then have a different tunnel at each end, so none carries them. Take one end's subnets, and mirror them at the other.
-
 **Found by** a model, in 11 of 70 random layouts of three tunnels between two agents, and in none of 50 layouts of two. It compared the subnets, and ran no sessions.
 
-**Cause.** Which end decides is settled for each two tunnels, so the cuts for three come in another order at each end.
+**Cause.** Which end decided was settled for each two tunnels, so the cuts for three came in another order at each end. Some packets then had a different tunnel at each end, and none carried them.
 
-**Fix to try.** Let one end decide for all tunnels to one agent, and have the other work out that end's cuts.
+**Fix.** Both ends work out the same cuts for all their tunnels to each other: first by the `remote_ts` of the end that is master of the first tunnel by name, and then by the other's.
 
-**Test.** `bugs/cases/s1745_two_ends_print_different_subnets.py`.
+**Test.** `bugs/cases/s1745_two_ends_print_different_subnets.py`, and 500 random layouts in `crates/tunnel/src/layout.rs`.

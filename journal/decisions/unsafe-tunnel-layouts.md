@@ -9,18 +9,19 @@
 | Option | Verdict |
 |---|---|
 | Refuse to start | Every tunnel of that agent stops within `max_age_s`, at an upgrade. |
-| Drop the contested packets | The narrower tunnel stops at an upgrade. |
 | Give strongSwan the disjoint subnets, and delete `nested.rs` | Built, and [lost](../unfinished/K1282-narrow-at-start.patch) (the patch is against 0.4.0). 7 of 15 scripts could not bring their tunnels up. With ESP in user space, strongSwan refuses a child unless its gateway has an address in each local subnet, and a /16 less a /24 is eight subnets. It is the other end that refuses, so an agent cannot know beforehand. |
-| Log the refusal, and guard the layout as far as it can be | Chosen. `nested.rs` stays, and only a refused layout needs it. It can go with the first release that refuses to start on one. |
+| Log the refusal, and guard the layout as far as it can be | Built, and replaced. The firewall followed strongSwan's ranking, and the agent cut a wider WireGuard peer's `AllowedIPs`. K948 and K1282 stayed open. The cut caused K1091, [S1110](../bugs/S1110.md) and [K1285](../bugs/K1285.md), and left a subnet with no peer in 3 of 36 random layouts. |
+| Run the layout as before until the node is finalised | Not built. It keeps all that code and both leaks. And `finalise` cannot see the agents, so the stop would come as a surprise. |
+| Bar the contested packets, and have the package check before it restarts the agent | Chosen. The drop depends on the layout alone, so it is in the kernel before a peer goes or a session starts. Other traffic goes on. One function judges for `--check` and for the agent. Without the package, the upgrade's `--check` is the only warning. |
 
-For WireGuard the agent still cuts a narrower tunnel's subnets out of the wider one's `AllowedIPs`, as release 0.4.0 did. That cut caused K1091, [S1110](../bugs/S1110.md) and [K1285](../bugs/K1285.md), and left a subnet with no peer in 3 of 36 random layouts, which is not mended. It can go with `nested.rs`.
-The firewall also drops what the last look showed going to a wider peer. A reload still leaks until that look.
+The agent bars only what it knows to be unsafe. A WireGuard file whose key has the wrong form, or that it cannot find, is only logged: barring those would stop every tunnel that follows release 0.4.0's manual.
+Comparing the two files' keys between the agents would close that case for files that both can read. It needs a new message, and was not built.
 
 ## Wrong guesses
 
-- **That the cut could go.** It was deleted, and came back after a review: with the firewall alone, a peer that was removed by hand leaked for up to 2 s, which was worse than before the upgrade.
-- **That the stand-in peer could go.** It also holds a list of allowed IPs that is too long for one call, so that a crash cannot lose it ([S745](../bugs/S745.md)). And without it a refused layout would leak at each rekey.
-- **That each end can cut by its own `remote_ts`.** Where two tunnels nest at both ends, as in [S1301](../bugs/S1301.md), each end would give the common packets to a different tunnel, and then neither has them. So one end decides, and the other prints its mirror.
+- **That the cut could go with nothing in its place.** With a drop that waited for a look, a peer that was removed by hand leaked for up to 2 s, which was worse than before the upgrade.
+- **That the stand-in peer could go.** It also holds a list of allowed IPs that is too long for one call, so that a crash cannot lose it ([S745](../bugs/S745.md)).
+- **That each end can cut by its own `remote_ts`.** Where two tunnels nest at both ends, as in [S1301](../bugs/S1301.md), each end would give the common packets to a different tunnel, and then neither has them. So both work out the same cuts. Deciding that for each two tunnels was not enough ([S1745](../bugs/S1745.md)).
 - **That a disjoint file is enough.** The wider session from the file before lives on until the next key. The agent now ends it.
 - **That the agents must compare their files' keys.** A key that begins as the peer's public key does cannot pass the check at both ends, so no message is needed. That leaves it 220 secret bits.
 

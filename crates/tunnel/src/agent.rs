@@ -1,6 +1,6 @@
 //! Runs each tunnel's [`End`] in a task of its own.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +18,13 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use unicode_normalization::UnicodeNormalization;
 
+use crate::check::Check;
+use crate::clock;
 use crate::config::{Config, Tunnel};
 use crate::devices::charon::Charon;
 use crate::devices::firewall::{Firewall, Keys};
 use crate::devices::ipsec::{Children, Handshakes, Ipsec};
+use crate::devices::rules::Verdict;
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device};
 use crate::last_good;
@@ -30,7 +33,6 @@ use crate::lines::{self, Delivery, Inboxes, QUEUE};
 use crate::metrics::Metrics;
 use crate::protocol::{End, Event, Job, Key, Message, Millis, Outcome, Record, Step, Terms};
 use crate::records::{Records, WireGuardPeer};
-use crate::{check, clock};
 
 const PROTOCOL: &[u8] = b"keybraid-tunnel/1";
 /// Calls to the node at a time, for one peer. Each needs a connection.
@@ -38,6 +40,7 @@ const MAX_CALLS: usize = 8;
 /// Messages that wait for one tunnel.
 const INBOX: usize = 64;
 const GIVE_UP_EVERY: Duration = Duration::from_secs(5);
+const CHECK_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Agent {
     config: Config,
@@ -75,10 +78,14 @@ impl Agent {
         Ok(Self { config, own, peers_trust, client, firewall })
     }
 
-    /// Why the tunnels cannot be made safe as they are laid out, and what to use instead. An agent only warns of
-    /// these, since an upgrade restarts it, and no tunnel would outlast a refusal to start.
+    /// Why the tunnels cannot be made safe as they are laid out, and what to use instead.
     pub async fn refusals(&self) -> Result<Vec<String>> {
-        check::refusals(&self.config).await
+        let mut all = Vec::new();
+        for mut check in Check::of_each_device(&self.config)? {
+            check.look().await?;
+            all.extend(check.verdict().refusals);
+        }
+        Ok(all)
     }
 
     /// Has the kernel drop the tunnels' traffic until an agent runs. That matters most when none can start, so it
@@ -103,7 +110,7 @@ impl Agent {
     /// Returns only if it cannot start. Dropping it leaves the tunnels as they are, for the next run.
     pub async fn run(self) -> Result<std::convert::Infallible> {
         let Self { config, own, peers_trust, client, firewall } = self;
-        let (layout, config) = (Arc::new(Layout::new(&config)?), Arc::new(config));
+        let layout = Arc::new(Layout::new(&config)?);
         let shared = Arc::new(Shared {
             firewall,
             client,
@@ -134,26 +141,23 @@ impl Agent {
             let new = || Arc::new(Interface::new(name, shared.firewall.clone()));
             interfaces.entry(name.to_owned()).or_insert_with(new).clone()
         };
-        // The new table must go on dropping what would reach another tunnel's peer.
-        let names =
-            Vec::from_iter(config.tunnels.iter().filter_map(|it| Some(&it.wireguard.as_ref()?.interface)));
-        for name in BTreeSet::from_iter(&names) {
-            if names.iter().filter(|it| *it == name).count() > 1 {
-                let _ = interface(name).list_peers().await;
-            }
+        // The new table must go on dropping what is barred.
+        config.tunnels.iter().for_each(|tunnel| shared.metrics.set_barred(&tunnel.name, false));
+        let checks = Check::of_each_device(&config)?.into_iter();
+        let first_looks =
+            checks.map(|check| Watch { check, last: Verdict::default(), shared: shared.clone() }.look());
+        for watch in JoinSet::from_iter(first_looks).join_all().await {
+            tasks.spawn(watch.run());
         }
         shared.firewall.raise(keys_of).await?;
         tasks.spawn(shared.firewall.clone().keep_up());
         if let Err(cause) = last_good::keep(&config) {
             warn!("{cause:#}");
         }
-        let enclaves = |it: &Tunnel| Some((it.wireguard_peer()?, shared.firewall.enclaves(&it.name)));
-        let enclaves = Arc::new(HashMap::from_iter(config.tunnels.iter().filter_map(enclaves)));
         for (place, keys) in shared.records.wireguard_keys()? {
             if config.tunnels.iter().all(|tunnel| tunnel.wireguard_peer().as_ref() != Some(&place)) {
                 let [name, peer] = place;
-                let (interface, enclaves) = (interface(&name), Arc::default());
-                tasks.spawn(give_up(WireGuard { interface, peer, is_master: false, enclaves }, keys));
+                tasks.spawn(give_up(WireGuard { interface: interface(&name), peer, is_master: false }, keys));
             }
         }
         for host in config.called().into_iter().filter(|_| shared.firewall.guards_ipsec()) {
@@ -202,8 +206,8 @@ impl Agent {
                 };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             } else if let Some(settings) = &tunnel.wireguard {
-                let (interface, enclaves) = (interface(&settings.interface), enclaves.clone());
-                let device = WireGuard { interface, peer: settings.peer.clone(), is_master, enclaves };
+                let interface = interface(&settings.interface);
+                let device = WireGuard { interface, peer: settings.peer.clone(), is_master };
                 tasks.spawn(keeper.run(end, device, inbox, line));
             }
         }
@@ -220,18 +224,48 @@ impl Agent {
         if let Some(monitor) = monitor {
             tasks.spawn(shared.metrics.clone().serve(monitor));
         }
-        tasks.spawn(warn_of_refusals(config.clone()));
         info!("keeping {} tunnels, as {}", config.tunnels.len(), own.identity.name);
         bail!("a task has ended: {:?}", tasks.join_next().await)
     }
 }
 
-async fn warn_of_refusals(config: Arc<Config>) {
-    match check::refusals(&config).await {
-        Ok(all) => all.iter().for_each(|why| warn!("`--check` refuses this: {why}")),
-        Err(cause) => warn!("cannot check the tunnels' layout: {cause:#}"),
+/// Keeps what `--check` would refuse of one device barred.
+struct Watch {
+    check: Check,
+    last: Verdict,
+    shared: Arc<Shared>,
+}
+
+impl Watch {
+    async fn run(mut self) {
+        loop {
+            sleep(CHECK_EVERY).await;
+            self = self.look().await;
+        }
     }
-    std::future::pending().await
+
+    async fn look(mut self) -> Self {
+        // Its tunnels report a device that does not answer.
+        let _ = self.check.look().await;
+        let (verdict, Shared { firewall, metrics, .. }) = (self.check.verdict(), &*self.shared);
+        if let Err(cause) =
+            firewall.bar(&self.check.gate, verdict.barred.values().flatten().cloned().collect()).await
+        {
+            warn!("{cause:#}");
+        }
+        for why in verdict.refusals.iter().filter(|why| !self.last.refusals.contains(why)) {
+            warn!("`--check` refuses this: {why}");
+        }
+        for tunnel in self.last.barred.keys().filter(|it| !verdict.barred.contains_key(*it)) {
+            info!(tunnel, "its layout is safe again");
+            metrics.set_barred(tunnel, false);
+        }
+        for tunnel in verdict.barred.keys().filter(|it| !self.last.barred.contains_key(*it)) {
+            warn!(tunnel, "dropping its traffic that could go under another key, until the layout is mended");
+            metrics.set_barred(tunnel, true);
+        }
+        Self { last: verdict, ..self }
+    }
 }
 
 /// Stops a tunnel that the file no longer has, and again whenever saved settings bring its key back.

@@ -1,34 +1,92 @@
-//! What `--check` refuses although an agent can run it: layouts in which a tunnel's traffic could go under another key.
+//! Layouts in which a tunnel's traffic could go under another key. `--check` refuses them, and an agent has the firewall
+//! **bar** that traffic: drop it both ways, whatever keys there are. Its other traffic goes on.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 
 use crate::config::Config;
 use crate::devices::charon::Charon;
-use crate::devices::wireguard::Setup;
+use crate::devices::rules::{Gate, Rules, Verdict};
+use crate::devices::selectors::Selectors;
+use crate::devices::wireguard::{self, Peer};
+use crate::devices::{ipsec, wireguard_setup};
 use crate::layout::Layout;
 
-/// Each says what to use instead. A device that is not running is judged by its files alone.
-pub(crate) async fn refusals(config: &Config) -> Result<Vec<String>> {
-    let (mut all, mut setups) = (Layout::new(config)?.refusals(), BTreeMap::new());
-    let has_ipsec = config.tunnels.iter().any(|tunnel| tunnel.ipsec.is_some());
-    let foreign = match has_ipsec {
-        true => Charon::new(config.vici.clone()).unchecked_connections().await?,
-        false => Vec::new(),
-    };
-    for tunnel in &config.tunnels {
-        let Some(rules) = tunnel.firewall_rules()? else { continue };
-        let mut found = Vec::from_iter(tunnel.ipsec.iter().flat_map(|it| it.refusals(&foreign)));
-        if let Some(settings) = &tunnel.wireguard {
-            let setup = match setups.entry((&settings.interface, &settings.file)) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) => place.insert(Setup::read(settings).await),
-            };
-            found.extend(setup.refusals(&settings.peer, &rules));
+/// The guarded tunnels of one device, and what that last showed.
+pub(crate) struct Check {
+    pub gate: Gate,
+    of_layout: Verdict,
+    device: Device,
+}
+
+enum Device {
+    Ipsec {
+        tunnels: Vec<(String, ipsec::Settings, Rules)>,
+        charon: Charon,
+        foreign: Vec<(String, Selectors)>,
+    },
+    WireGuard {
+        tunnels: Vec<(String, wireguard::Settings, Rules)>,
+        live: HashMap<String, Peer>,
+    },
+}
+
+impl Check {
+    pub fn of_each_device(config: &Config) -> Result<Vec<Self>> {
+        let mut devices = BTreeMap::new();
+        for tunnel in &config.tunnels {
+            let Some(rules) = tunnel.firewall_rules()? else { continue };
+            let device = devices.entry(rules.gate.clone()).or_insert_with(|| match rules.gate {
+                Gate::Ipsec => Device::Ipsec {
+                    tunnels: Vec::new(),
+                    charon: Charon::new(config.vici.clone()),
+                    foreign: Vec::new(),
+                },
+                Gate::WireGuard(_) => Device::WireGuard { tunnels: Vec::new(), live: HashMap::new() },
+            });
+            let name = tunnel.name.clone();
+            match device {
+                Device::Ipsec { tunnels, .. } => {
+                    tunnels.extend(tunnel.ipsec.clone().map(|it| (name, it, rules)))
+                }
+                Device::WireGuard { tunnels, .. } => {
+                    tunnels.extend(tunnel.wireguard.clone().map(|it| (name, it, rules)));
+                }
+            }
         }
-        all.extend(found.iter().map(|why| format!("tunnel {:?}: {why}", tunnel.name)));
+        let layout = Layout::new(config)?;
+        Ok(devices
+            .into_iter()
+            .map(|(gate, device)| Self { of_layout: layout.verdict(&gate), gate, device })
+            .collect())
     }
-    Ok(all)
+
+    /// A device that does not answer counts as it last did. If it never has, it is judged by its files alone.
+    pub async fn look(&mut self) -> Result<()> {
+        match &mut self.device {
+            Device::Ipsec { charon, foreign, .. } => *foreign = charon.unchecked_connections().await?,
+            Device::WireGuard { tunnels, live } => {
+                if let Ok((_, peers)) = wireguard::dump(&tunnels[0].1.interface).await {
+                    *live = peers;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        let mut verdict = self.of_layout.clone();
+        match &self.device {
+            Device::Ipsec { tunnels, foreign, .. } => {
+                for (name, settings, rules) in tunnels {
+                    for why in settings.refusals(foreign) {
+                        verdict.refuse(name, &why, rules.flows.iter().cloned());
+                    }
+                }
+            }
+            Device::WireGuard { tunnels, live } => wireguard_setup::judge(tunnels, live, &mut verdict),
+        }
+        verdict
+    }
 }

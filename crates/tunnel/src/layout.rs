@@ -1,15 +1,15 @@
 //! Tunnels of one device whose subnets nest. The firewall cannot tell which of them takes a packet, so `--check`
-//! refuses them. An agent must start all the same, and keeps them apart as well as it can.
+//! refuses them, and an agent bars the packets that both can match.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use ipnet::IpNet;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::config::Config;
-use crate::devices::rules::{Flow, Gate, Rules, is_inside, listed, without};
+use crate::devices::rules::{Flow, Gate, Rules, Verdict, is_inside, listed, without};
 
 /// One flow of a tunnel that the firewall guards.
 #[derive(Clone)]
@@ -21,6 +21,10 @@ struct Lane {
     /// What it leaves to others. An IPsec policy has no such part.
     except: Vec<IpNet>,
     flow: Flow,
+    /// Its place among the file's lanes.
+    place: usize,
+    /// A new child, for packets that the lane in that place has had to give up and no other has.
+    is_added: bool,
 }
 
 impl Lane {
@@ -34,17 +38,17 @@ impl Lane {
         inner.filter(|it| !without(*it, &self.except).is_empty()).collect()
     }
 
-    /// If two tunnels to one agent nest at both ends, each end would give their common packets to another, and neither
-    /// tunnel would have them. So the master of the first by name decides, and the other end mirrors it.
-    fn mirrors(&self, other: &Self) -> bool {
-        let nest =
-            |one: &[IpNet], two: &[IpNet]| !nested(one, two).is_empty() || !nested(two, one).is_empty();
-        let first = if self.tunnel < other.tunnel { self } else { other };
-        self.peer == other.peer
-            && !first.is_master
-            && nest(&self.flow.near, &other.flow.near)
-            && nest(&self.flow.far, &other.flow.far)
+    /// The packets that both can match, and the other names more closely.
+    fn contests(&self, other: &Self) -> Option<Flow> {
+        let inner = self.meets(other).then(|| self.encloses(other)).filter(|it| !it.is_empty())?;
+        let far = Vec::from_iter(inner.into_iter().flat_map(|it| without(it, &other.except)));
+        let near = less(&other.flow.near, &less(&other.flow.near, &self.flow.near));
+        Some(Flow { near, far, ..Flow::default() })
     }
+}
+
+fn less(subnets: &[IpNet], holes: &[IpNet]) -> Vec<IpNet> {
+    subnets.iter().flat_map(|it| without(*it, holes)).collect()
 }
 
 fn nested(inner: &[IpNet], outer: &[IpNet]) -> Vec<IpNet> {
@@ -59,9 +63,6 @@ fn around(subnets: &[IpNet], holes: impl Iterator<Item = IpNet>) -> Vec<IpNet> {
 
 /// The packets of `flow` that none of the `others` has.
 fn left_out(flow: &Flow, others: &[Flow]) -> Vec<Flow> {
-    let less = |subnets: &[IpNet], holes: &[IpNet]| {
-        Vec::from_iter(subnets.iter().flat_map(|it| without(*it, holes)))
-    };
     let cut = |part: Flow, other: &Flow| {
         if !part.meets(other) {
             return vec![part];
@@ -79,6 +80,66 @@ fn left_out(flow: &Flow, others: &[Flow]) -> Vec<Flow> {
     })
 }
 
+/// As the other end has them.
+fn turned(mut lanes: Vec<Lane>) -> Vec<Lane> {
+    lanes.iter_mut().for_each(|Lane { flow, .. }| std::mem::swap(&mut flow.near, &mut flow.far));
+    lanes
+}
+
+/// The lanes, each less what another tunnel names more closely, and new children for what none of them then has.
+fn cut(lanes: Vec<Lane>) -> Vec<Lane> {
+    let mut safe = lanes.clone();
+    // The pieces of one tunnel's subnet can lie inside the same subnet of another, which then gives them up.
+    loop {
+        let before = safe.clone();
+        for lane in &mut safe {
+            let rivals = before.iter().filter(|other| lane.meets(other));
+            lane.flow.far = around(&lane.flow.far, rivals.flat_map(|other| lane.encloses(other)));
+        }
+        if safe.iter().zip(&before).all(|(now, before)| now.flow == before.flow) {
+            break;
+        }
+    }
+    let changed =
+        lanes.iter().zip(&safe).filter(|(lane, safe)| lane.gate == Gate::Ipsec && lane.flow != safe.flow);
+    let mut changed = Vec::from_iter(changed.map(|(lane, _)| lane));
+    // Packets that no child would have go to the tunnel that named their destination most closely.
+    changed.sort_by_key(|lane| Reverse(lane.flow.far.iter().map(IpNet::prefix_len).max()));
+    for lane in changed {
+        let rest = left_out(&lane.flow, &Vec::from_iter(safe.iter().map(|it| it.flow.clone())));
+        safe.extend(rest.into_iter().map(|flow| Lane { flow, is_added: true, ..lane.clone() }));
+    }
+    safe
+}
+
+/// If each end of the IPsec tunnels to one agent cut by its own `remote_ts`, they would give some packets to different
+/// tunnels, and then neither has those. So both work out the same cuts: by the master of the first tunnel by name, and
+/// then by its slave.
+fn cut_as_both_ends_do(mut lanes: Vec<Lane>) -> Vec<Lane> {
+    lanes.sort_by(|a, b| (&a.tunnel, &a.flow.child).cmp(&(&b.tunnel, &b.flow.child)));
+    if lanes[0].is_master { turned(cut(turned(cut(lanes)))) } else { cut(turned(cut(turned(lanes)))) }
+}
+
+/// By the tunnel that names them more closely.
+fn contested(lanes: &[Lane]) -> impl Iterator<Item = (&str, Flow)> {
+    lanes
+        .iter()
+        .flat_map(|inner| lanes.iter().filter_map(|outer| Some((&*inner.tunnel, outer.contests(inner)?))))
+}
+
+/// Lanes of one device that nest nowhere, and have all the packets of these. Those that are added come last.
+fn disjoint(lanes: &[Lane]) -> Vec<Lane> {
+    let mut by_peer = BTreeMap::<_, Vec<Lane>>::new();
+    lanes.iter().for_each(|lane| by_peer.entry(&lane.peer).or_default().push(lane.clone()));
+    let agreed = by_peer.into_values().flat_map(|lanes| {
+        let nest = lanes[0].gate == Gate::Ipsec && contested(&lanes).next().is_some();
+        if nest { cut_as_both_ends_do(lanes) } else { lanes }
+    });
+    let mut safe = cut(agreed.collect());
+    safe.sort_by_key(|lane| (lane.is_added, lane.place));
+    safe
+}
+
 pub(crate) struct Layout {
     lanes: Vec<Lane>,
 }
@@ -88,7 +149,9 @@ impl Layout {
         let mut lanes = Vec::new();
         for tunnel in &config.tunnels {
             let Some(Rules { gate, flows, except, .. }) = tunnel.firewall_rules()? else { continue };
-            lanes.extend(flows.into_iter().map(|flow| Lane {
+            lanes.extend(flows.into_iter().zip(lanes.len()..).map(|(flow, place)| Lane {
+                place,
+                is_added: false,
                 tunnel: tunnel.name.clone(),
                 peer: tunnel.peer.nfc().collect(),
                 is_master: tunnel.connect.is_some(),
@@ -100,28 +163,6 @@ impl Layout {
         Ok(Self { lanes })
     }
 
-    /// The lanes, each less what another tunnel names more closely.
-    fn disjoint(&self) -> Vec<Lane> {
-        let lanes = &self.lanes;
-        let mut rest = lanes.clone();
-        for lane in &mut rest {
-            let rivals = lanes.iter().filter(|other| lane.meets(other) && lane.mirrors(other));
-            lane.flow.near = around(&lane.flow.near, rivals.flat_map(|other| other.flow.near.clone()));
-        }
-        // The pieces of one tunnel's subnet can lie inside the same subnet of another, which then gives them up.
-        loop {
-            let mut cut = rest.clone();
-            for lane in &mut cut {
-                let rivals = rest.iter().filter(|other| lane.meets(other));
-                lane.flow.far = around(&lane.flow.far, rivals.flat_map(|other| lane.encloses(other)));
-            }
-            if cut.iter().zip(&rest).all(|(now, before)| now.flow == before.flow) {
-                return cut;
-            }
-            rest = cut;
-        }
-    }
-
     /// Whether a live IPsec child takes another tunnel's packets that its own does not list, as one from an earlier
     /// file can.
     pub fn trespasses(&self, tunnel: &str, live: &Flow) -> bool {
@@ -130,23 +171,26 @@ impl Layout {
             && ipsec().any(|lane| lane.tunnel != tunnel && live.meets(&lane.flow))
     }
 
-    /// What is wrong with each wider tunnel, and what to use instead.
-    pub fn refusals(&self) -> Vec<String> {
-        let (safe, mut refusals) = (self.disjoint(), Vec::new());
-        let mut guarded =
-            Vec::from_iter(safe.iter().filter(|it| it.gate == Gate::Ipsec).map(|it| it.flow.clone()));
-        let mut changed = Vec::from_iter(self.lanes.iter().zip(&safe).filter(|(a, b)| a.flow != b.flow));
-        // Packets that no child would have go to the tunnel that named their destination most closely.
-        changed.sort_by_key(|(lane, _)| Reverse(lane.flow.far.iter().map(IpNet::prefix_len).max()));
-        for (lane, safe) in changed {
-            let rest = if lane.gate == Gate::Ipsec { left_out(&lane.flow, &guarded) } else { Vec::new() };
-            refusals.push(self.refusal(lane, &safe.flow, &rest));
-            guarded.extend(rest);
+    pub fn verdict(&self, gate: &Gate) -> Verdict {
+        let lanes = Vec::from_iter(self.lanes.iter().filter(|it| it.gate == *gate).cloned());
+        let mut verdict = Verdict::default();
+        contested(&lanes).for_each(|(tunnel, flow)| verdict.bar(tunnel, flow));
+        if verdict.barred.is_empty() {
+            return verdict;
         }
-        refusals
+        let safe = disjoint(&lanes);
+        let (kept, added) = safe.split_at(lanes.len());
+        for (lane, Lane { flow: kept, .. }) in lanes.iter().zip(kept) {
+            let added = added.iter().filter(|it| it.place == lane.place).map(|it| &it.flow);
+            let added = Vec::from_iter(added.filter(|it| !it.near.is_empty() && !it.far.is_empty()));
+            if *kept != lane.flow {
+                verdict.refusals.push(self.refusal(lane, kept, &added));
+            }
+        }
+        verdict
     }
 
-    fn refusal(&self, lane: &Lane, Flow { child, near, far, .. }: &Flow, rest: &[Flow]) -> String {
+    fn refusal(&self, lane: &Lane, Flow { child, near, far, .. }: &Flow, rest: &[&Flow]) -> String {
         let rivals = self.lanes.iter().filter(|other| lane.meets(other));
         let names = Vec::from_iter(BTreeSet::from_iter(rivals.map(|other| format!("{:?}", other.tunnel))));
         let advice = String::from_iter(rest.iter().map(|Flow { near, far, .. }| {
@@ -194,7 +238,9 @@ mod tests {
     }
 
     fn lanes(tunnels: impl IntoIterator<Item = (Gate, Flow)>, is_master: bool) -> Vec<Lane> {
-        let lane = |(name, (gate, flow)): (&str, _)| Lane {
+        let lane = |(place, (name, (gate, flow))): (_, (&str, _))| Lane {
+            place,
+            is_added: false,
             tunnel: name.into(),
             peer: "bob".into(),
             is_master,
@@ -202,7 +248,7 @@ mod tests {
             except: Vec::new(),
             flow,
         };
-        ["office", "plant", "lab"].into_iter().zip(tunnels).map(lane).collect()
+        ["office", "plant", "lab"].into_iter().zip(tunnels).enumerate().map(lane).collect()
     }
 
     fn layout(tunnels: impl IntoIterator<Item = (Gate, Flow)>) -> Layout {
@@ -211,6 +257,13 @@ mod tests {
 
     fn ipsec(flows: [Flow; 2]) -> Layout {
         layout(flows.map(|flow| (Gate::Ipsec, flow)))
+    }
+
+    impl Layout {
+        fn refusals(&self) -> Vec<String> {
+            let gates = BTreeSet::from_iter(self.lanes.iter().map(|it| &it.gate));
+            gates.into_iter().flat_map(|gate| self.verdict(gate).refusals).collect()
+        }
     }
 
     /// K1282
@@ -250,7 +303,7 @@ mod tests {
                 || IpNet::new([10, 2, 0, rng.random_range(0..32)].into(), rng.random_range(27..=32));
             let mut far = || format!("{} {}", subnet().unwrap().trunc(), subnet().unwrap().trunc());
             let nested = layout([(); 3].map(|()| (Gate::Ipsec, flow("10.1.0.0/16", &far()))));
-            let cut = Vec::from_iter(nested.disjoint().iter().map(|lane| lane.flow.clone()));
+            let cut = Vec::from_iter(disjoint(&nested.lanes).iter().map(|lane| lane.flow.clone()));
             for host in 0..32 {
                 let address = IpNet::new([10, 2, 0, host].into(), 32).unwrap();
                 let bits = |flow: &Flow| {
@@ -273,12 +326,49 @@ mod tests {
         let turned =
             |Flow { child, near, far, reqid }| (Gate::Ipsec, Flow { child, near: far, far: near, reqid });
         let (west, east) = (ipsec(at_west.clone()), Layout { lanes: lanes(at_west.map(turned), false) });
-        for (ours, theirs) in west.disjoint().iter().zip(&east.disjoint()) {
+        for (ours, theirs) in disjoint(&west.lanes).iter().zip(&disjoint(&east.lanes)) {
             assert!(turned(ours.flow.clone()).1 == theirs.flow);
         }
         let packet = flow("10.1.0.1", "10.2.0.1");
-        assert_eq!(Vec::from_iter(west.disjoint().iter().map(|it| it.flow.covers(&packet))), [true, false]);
+        assert_eq!(
+            Vec::from_iter(disjoint(&west.lanes).iter().map(|it| it.flow.covers(&packet))),
+            [true, false]
+        );
         assert_eq!([west, east].map(|it| it.refusals().len()), [1, 1]);
+    }
+
+    /// K1282, K1744, S1745
+    #[test]
+    fn random_layouts_bar_each_contested_packet_and_are_mended_alike_at_both_ends() {
+        let (mut rng, mut mended_at_both) = (StdRng::seed_from_u64(2), 0);
+        for _ in 0..500 {
+            let mut subnet = |site| {
+                let address = [10, site, 0, rng.random_range(0..8)];
+                IpNet::new(address.into(), rng.random_range(29..=32)).unwrap().trunc().to_string()
+            };
+            let mut west = lanes([(); 3].map(|()| (Gate::Ipsec, flow(&subnet(1), &subnet(2)))), true);
+            west.iter_mut().for_each(|lane| lane.is_master = rng.random());
+            let mut east = turned(west.iter().rev().cloned().collect());
+            east.iter_mut().for_each(|lane| lane.is_master ^= true);
+            let verdict = Layout { lanes: west.clone() }.verdict(&Gate::Ipsec);
+            assert_eq!(verdict.refusals.is_empty(), verdict.barred.is_empty());
+            mended_at_both += usize::from(contested(&west).next().and(contested(&east).next()).is_some());
+            let mended = [disjoint(&west), disjoint(&east)];
+            assert!(mended.iter().all(|lanes| contested(lanes).next().is_none()));
+            let mended = [mended[0].clone(), turned(mended[1].clone())];
+            for (from, to) in (0..8).flat_map(|from| (0..8).map(move |to| (from, to))) {
+                let packet = flow(&format!("10.1.0.{from}"), &format!("10.2.0.{to}"));
+                let takers = |lanes: &[Lane]| {
+                    Vec::from_iter(lanes.iter().filter(|it| it.flow.covers(&packet)).cloned())
+                };
+                let sizes = BTreeSet::from_iter(takers(&west).iter().map(|it| it.flow.far[0].prefix_len()));
+                assert_eq!(verdict.barred.values().flatten().any(|it| it.covers(&packet)), sizes.len() > 1);
+                let [ours, theirs] = [takers(&mended[0]), takers(&mended[1])];
+                let agree = ours.iter().any(|one| theirs.iter().any(|other| one.tunnel == other.tunnel));
+                assert_eq!(agree, !sizes.is_empty(), "10.1.0.{from} to 10.2.0.{to}");
+            }
+        }
+        assert!(mended_at_both > 100);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use crate::protocol::{Event, Millis, SECOND};
 pub struct Metrics {
     registry: Registry,
     keyed: IntGaugeVec,
+    barred: IntGaugeVec,
     age: GaugeVec,
     max_age: GaugeVec,
     rekeys: IntCounterVec,
@@ -33,6 +34,7 @@ impl Metrics {
         let registry = Registry::new_custom(Some("keybraid_tunnel".into()), None)?;
         Ok(Self {
             keyed: gauge(&registry, "keyed", "1 while a key is in force, and 0 while the tunnel is stopped")?,
+            barred: gauge(&registry, "barred", "1 while traffic is dropped for an unsafe layout")?,
             age: gauge(&registry, "key_age_seconds", "The age of the key in force, or 0")?,
             max_age: gauge(&registry, "key_max_age_seconds", "The age at which the tunnel stops")?,
             rekeys: counter(
@@ -60,6 +62,10 @@ impl Metrics {
     pub fn set_age(&self, tunnel: &str, age: Option<Millis>) {
         self.keyed.with_label_values(&[tunnel]).set(age.is_some().into());
         self.age.with_label_values(&[tunnel]).set(age.unwrap_or(0) as f64 / SECOND as f64);
+    }
+
+    pub fn set_barred(&self, tunnel: &str, is_barred: bool) {
+        self.barred.with_label_values(&[tunnel]).set(is_barred.into());
     }
 
     pub fn count(&self, tunnel: &str, event: &Event) {

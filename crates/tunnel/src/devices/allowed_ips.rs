@@ -29,17 +29,6 @@ impl AllowedIps<'_> {
         let wider = |far: IpNet| self.around(far).filter(move |(it, owner)| *it != far && *owner != peer);
         guarded.flat_map(wider).collect()
     }
-
-    /// The parts of the tunnel's subnets that such an allowed IP takes now.
-    pub fn astray(&self, peer: &str, rules: &Rules) -> Vec<IpNet> {
-        let is_taken =
-            |far: &IpNet| self.around(*far).next().is_some_and(|(it, owner)| it != *far && owner != peer);
-        let parts = |far: IpNet| {
-            let closer = self.0.keys().filter(|it| far.contains(*it));
-            without(far, &Vec::from_iter(closer.chain(&rules.except).copied()))
-        };
-        rules.far().filter(is_taken).flat_map(parts).collect()
-    }
 }
 
 #[cfg(test)]
@@ -51,20 +40,19 @@ mod tests {
     #[test]
     fn a_wider_peer_is_found_whether_or_not_it_has_the_packets_yet() {
         let list = |text: &str| subnets(text.split_whitespace()).unwrap();
-        for (allowed, except, is_wider, astray) in [
-            (&[("10.2.0.0/16", "office"), ("10.2.7.0/24", "plant")][..], "", true, ""),
-            (&[("10.2.0.0/16", "office"), ("10.2.6.0/23", "plant")], "", true, ""),
-            (&[("0.0.0.0/0", "office")], "", true, "10.2.7.0/24"),
-            (&[("10.2.0.0/16", "office"), ("10.2.7.0/25", "plant")], "10.2.7.192/26", true, "10.2.7.128/26"),
-            (&[("10.2.0.0/16", "plant"), ("10.2.7.9", "lab"), ("::/0", "office")], "", false, ""),
-            (&[("10.2.7.0/24", "spare")], "", false, ""),
+        for (allowed, except, is_wider) in [
+            (&[("10.2.0.0/16", "office"), ("10.2.7.0/24", "plant")][..], "", true),
+            (&[("10.2.0.0/16", "office"), ("10.2.6.0/23", "plant")], "", true),
+            (&[("0.0.0.0/0", "office")], "", true),
+            (&[("10.2.0.0/16", "office"), ("10.2.7.0/25", "plant")], "10.2.7.192/26", true),
+            (&[("10.2.0.0/16", "plant"), ("10.2.7.9", "lab"), ("::/0", "office")], "", false),
+            (&[("10.2.7.0/24", "spare")], "", false),
         ] {
             let all =
                 AllowedIps::from_iter(allowed.iter().map(|(text, peer)| (subnet(text).unwrap(), *peer)));
             let flows = vec![Flow { far: list("10.2.7.0/24"), ..Flow::default() }];
-            let rules = Rules::new(Gate::WireGuard("wg0".into()), flows, list(except));
+            let rules = Rules { gate: Gate::WireGuard("wg0".into()), flows, except: list(except) };
             assert_eq!(!all.wider("plant", &rules).is_empty(), is_wider, "{allowed:?}");
-            assert_eq!(all.astray("plant", &rules), list(astray), "{allowed:?}");
         }
     }
 }

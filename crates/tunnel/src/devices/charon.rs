@@ -94,16 +94,23 @@ impl Charon {
         {
             return Ok(Vec::new());
         }
+        let is_an_agents =
+            |name: &str| name.split_once('@').is_some_and(|(_, it)| it == "guard" || Key::is_mark(it));
+        let (_, all) = self.ask("get-conns", Section::default(), None).await?;
+        let foreign = Vec::from_iter(all.list("conns").filter(|name| !is_an_agents(name)));
+        if foreign.is_empty() {
+            return Ok(Vec::new());
+        }
         let (_, stats) = self.ask("stats", Section::default(), None).await?;
         if stats.list("plugins").all(|name| name != "kernel-libipsec") {
             return Ok(Vec::new());
         }
-        let (events, _) = self.ask("list-conns", Section::default(), Some("list-conn")).await?;
-        let is_an_agents =
-            |name: &str| name.split_once('@').is_some_and(|(_, it)| it == "guard" || Key::is_mark(it));
         let mut found = Vec::new();
-        for (name, connection) in events.iter().flat_map(Section::sections).filter(|it| !is_an_agents(it.0)) {
-            let children = connection.section("children").into_iter().flat_map(Section::sections);
+        for name in foreign {
+            let (events, _) =
+                self.ask("list-conns", Section::default().with("ike", name), Some("list-conn")).await?;
+            let connections = events.iter().flat_map(Section::sections);
+            let children = connections.flat_map(|(_, it)| it.section("children")).flat_map(Section::sections);
             let encrypting = children.filter(|(_, it)| !matches!(it.text("mode"), Some("PASS" | "DROP")));
             found.extend(encrypting.map(|(_, child)| (name.into(), Selectors::of_live(child))));
         }

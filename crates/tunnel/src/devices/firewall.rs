@@ -11,7 +11,6 @@
 //! The table's present contents prove nothing, since saved rules can bring back an old one. So it is always written whole.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::iter::successors;
 use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -19,16 +18,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ipnet::IpNet;
 use sha2::{Digest, Sha256};
 use tokio::net::lookup_host;
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 use tracing::warn;
 
-use super::allowed_ips::AllowedIps;
-use super::enclaves::{Enclave, enclaves};
-use super::rules::{Flow, Gate, Rules, listed};
+use super::rules::{Flow, Gate, Rules};
 use super::table::{self, Moment};
 use super::{connections, run};
 use crate::clock;
@@ -66,16 +62,15 @@ struct Lease {
     until: Millis,
     /// Where a WireGuard device was last seen to listen.
     port: Option<u16>,
-    /// The tunnels' subnets that it then gave to a wider peer.
-    astray: Vec<IpNet>,
+    /// What the device may not pass even under it.
+    barred: BTreeSet<Flow>,
 }
 
 impl Lease {
-    /// Returns whether it has gained or lost a child.
-    fn set(&mut self, tunnel: &str, Keys { expiry, children }: Keys) -> bool {
+    fn set(&mut self, tunnel: &str, Keys { expiry, children }: Keys) {
         self.expiries.remove(tunnel);
         self.expiries.extend(expiry.map(|expiry| (tunnel.into(), expiry)));
-        self.children.insert(tunnel.into(), children.clone()) != Some(children)
+        self.children.insert(tunnel.into(), children);
     }
 
     fn due(&self, now: Millis) -> Millis {
@@ -93,8 +88,6 @@ pub(crate) struct Firewall {
     /// Agents in containers can share the first two, but not the others. So a table with one of each is an earlier run's.
     marks: [String; 4],
     tunnels: BTreeMap<String, Rules>,
-    /// Each WireGuard tunnel's public key.
-    peers: HashMap<String, String>,
     /// The ports of the connections that the machine had opened before the table. It can open none in clear afterwards.
     dialled_from: Mutex<Option<BTreeSet<u16>>>,
     leases: Mutex<Leases>,
@@ -110,13 +103,6 @@ impl Firewall {
         for tunnel in &config.tunnels {
             tunnels.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
         }
-        let far = BTreeSet::from_iter(tunnels.values().flat_map(Rules::far_by_ipsec));
-        for rules in tunnels.values_mut() {
-            let is_inside = rules
-                .far_by_ipsec()
-                .any(|it| successors(it.supernet(), IpNet::supernet).any(|it| far.contains(&it)));
-            rules.is_inside_another = is_inside;
-        }
         let guarded =
             tunnels.values().map(|it| (&it.gate, Vec::from_iter(it.flows.iter().map(|flow| &flow.far))));
         let guarded = digest(format!("{:?}", BTreeSet::from_iter(guarded)).as_bytes());
@@ -126,12 +112,6 @@ impl Firewall {
             marks: [mark_of(&config.file), mark_of(&config.state), holder, guarded],
             dialled_from: Mutex::default(),
             tunnels,
-            peers: HashMap::from_iter(
-                config
-                    .tunnels
-                    .iter()
-                    .filter_map(|it| Some((it.name.clone(), it.wireguard.as_ref()?.peer.clone()))),
-            ),
             leases: Mutex::new(leases),
             called: watch::Sender::default(),
             needs_dns: is_agent && config.has_host_names(),
@@ -152,46 +132,34 @@ impl Firewall {
     /// From now on the tunnel uses no other.
     pub async fn allow(&self, tunnel: &str, keys: Keys) -> Result<()> {
         let Some(Rules { gate, .. }) = self.tunnels.get(tunnel) else { return Ok(()) };
-        let has_changed = self.leases.lock().await.get_mut(gate).expect("each has one").set(tunnel, keys);
+        self.leases.lock().await.get_mut(gate).expect("each has one").set(tunnel, keys);
         // The lock is fair, so the tunnels that are waiting for it now share one renewal.
         let mut leases = self.leases.lock().await;
         let (lease, now) = (&leases[gate], clock::now());
         // A longer lease can mostly wait for the next renewal.
         let can_wait =
             lease.until == lease.due(now) || (now + 2 * RENEW_EVERY..lease.due(now)).contains(&lease.until);
-        if can_wait && !(has_changed && self.tunnels.values().any(|it| it.is_inside_another)) {
+        if can_wait {
             return Ok(());
         }
         self.renew(&mut leases).await
     }
 
-    /// Takes what a look at a WireGuard interface has shown. The port counts from the next renewal.
-    pub(super) async fn note(&self, interface: &str, port: u16, allowed: &AllowedIps<'_>) {
-        let gate = Gate::WireGuard(interface.into());
-        let tunnels = self.tunnels.iter().filter(|(_, rules)| rules.gate == gate);
-        let astray =
-            Vec::from_iter(tunnels.flat_map(|(name, rules)| allowed.astray(&self.peers[name], rules)));
-        let mut leases = self.leases.lock().await;
-        let Some(lease) = leases.get_mut(&gate) else { return };
-        let has_changed = lease.astray != astray;
-        (lease.port, lease.astray) = (Some(port), astray);
-        if has_changed && !lease.astray.is_empty() {
-            warn!(
-                "dropping what {interface} sends to {}, since a wider peer would get it",
-                listed(&lease.astray)
-            );
-        }
-        // With no lease nothing passes, or the table has yet to be raised.
-        if has_changed
-            && lease.until > 0
-            && let Err(cause) = self.renew(&mut leases).await
-        {
-            warn!("{cause:#}");
+    /// It counts from the next renewal.
+    pub(super) async fn note_port(&self, interface: &str, port: u16) {
+        if let Some(lease) = self.leases.lock().await.get_mut(&Gate::WireGuard(interface.into())) {
+            lease.port = Some(port);
         }
     }
 
-    pub fn enclaves(&self, tunnel: &str) -> Vec<Enclave> {
-        self.tunnels.get(tunnel).map(|own| enclaves(own, self.tunnels.values())).unwrap_or_default()
+    /// From now on the device passes none of these packets, in place of those that were [barred](crate::check).
+    pub async fn bar(&self, gate: &Gate, barred: BTreeSet<Flow>) -> Result<()> {
+        let mut leases = self.leases.lock().await;
+        let lease = leases.get_mut(gate).expect("each has one");
+        let has_changed = lease.barred != barred;
+        lease.barred = barred;
+        // With no lease nothing passes, or the table has yet to be raised.
+        if has_changed && lease.until > 0 { self.renew(&mut leases).await } else { Ok(()) }
     }
 
     pub fn guards(&self, interface: &str) -> bool {
@@ -276,14 +244,15 @@ impl Firewall {
             called: BTreeSet::from_iter(self.called.borrow().values().flatten().copied()),
             needs_dns: self.needs_dns,
             dialled_from,
-            astray: Vec::from_iter(leases.iter().filter_map(|(gate, lease)| match gate {
-                Gate::WireGuard(interface) => Some((&**interface, &*lease.astray)),
-                Gate::Ipsec => None,
-            })),
-            children_up: self
-                .tunnels
+            reqids: leases
+                .values()
+                .flat_map(|it| it.children.values())
+                .flatten()
+                .map(|it| it.reqid)
+                .collect(),
+            barred: leases
                 .iter()
-                .map(|(name, rules)| leases[&rules.gate].children.get(name).cloned().unwrap_or_default())
+                .flat_map(|(gate, it)| it.barred.iter().map(move |flow| (gate, flow)))
                 .collect(),
         }
     }

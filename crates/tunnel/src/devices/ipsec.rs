@@ -162,7 +162,7 @@ impl Settings {
             }
             flows.push(Flow { child: name.into(), near, far, reqid: reqid_of(child) });
         }
-        Ok(Rules::new(Gate::Ipsec, flows, self.except.clone()))
+        Ok(Rules { gate: Gate::Ipsec, flows, except: self.except.clone() })
     }
 
     fn loses_to(&self, other: &Selectors) -> bool {

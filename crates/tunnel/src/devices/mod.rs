@@ -3,16 +3,15 @@
 mod allowed_ips;
 pub(crate) mod charon;
 mod connections;
-mod enclaves;
 pub(crate) mod firewall;
 pub mod ipsec;
-mod nested;
 pub(crate) mod rules;
 pub mod selectors;
 mod table;
 pub mod vici;
 pub mod wireguard;
 pub mod wireguard_file;
+pub(crate) mod wireguard_setup;
 
 use std::collections::BTreeSet;
 use std::process::Stdio;

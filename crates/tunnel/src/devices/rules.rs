@@ -1,6 +1,6 @@
 //! Which traffic is a tunnel's, as the [firewall](super::firewall) needs to know it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use anyhow::{Context, Result};
@@ -21,19 +21,9 @@ pub(crate) struct Rules {
     pub flows: Vec<Flow>,
     /// Parts of the far subnets that are reached outside the tunnel.
     pub except: Vec<IpNet>,
-    /// Whether another IPsec tunnel has a wider far subnet around one of these.
-    pub is_inside_another: bool,
 }
 
 impl Rules {
-    pub fn new(gate: Gate, flows: Vec<Flow>, except: Vec<IpNet>) -> Self {
-        Self { gate, flows, except, is_inside_another: false }
-    }
-
-    pub fn far_by_ipsec(&self) -> impl Iterator<Item = IpNet> {
-        self.far().filter(|_| self.gate == Gate::Ipsec)
-    }
-
     pub fn far(&self) -> impl Iterator<Item = IpNet> {
         self.flows.iter().flat_map(|flow| flow.far.iter().copied())
     }
@@ -64,6 +54,26 @@ impl Flow {
     pub fn covers(&self, other: &Self) -> bool {
         let holds = |ours: &[IpNet], theirs: &[IpNet]| theirs.iter().all(|it| without(*it, ours).is_empty());
         holds(&self.near, &other.near) && holds(&self.far, &other.far)
+    }
+}
+
+/// What is [unsafe](crate::check) on one device.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Verdict {
+    /// Each says what to use instead.
+    pub refusals: Vec<String>,
+    /// The packets that could go under another key, by the tunnel that they are meant for.
+    pub barred: BTreeMap<String, BTreeSet<Flow>>,
+}
+
+impl Verdict {
+    pub fn refuse(&mut self, tunnel: &str, why: &str, barred: impl IntoIterator<Item = Flow>) {
+        self.refusals.push(format!("tunnel {tunnel:?}: {why}"));
+        barred.into_iter().for_each(|flow| self.bar(tunnel, flow));
+    }
+
+    pub fn bar(&mut self, tunnel: &str, flow: Flow) {
+        self.barred.entry(tunnel.into()).or_default().insert(flow);
     }
 }
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 
-use super::nested::{by_size, ways};
 use super::rules::{FIRST_REQID, Flow, Gate, Rules};
 
 /// The group of the WireGuard interfaces that an agent has keyed.
@@ -51,10 +50,9 @@ pub(super) struct Moment<'a> {
     pub needs_dns: bool,
     /// The ports of the machine's own connections from before the table, whose packets are no answers.
     pub dialled_from: BTreeSet<u16>,
-    /// Each tunnel's, under its key in use.
-    pub children_up: Vec<BTreeSet<Flow>>,
-    /// What each WireGuard interface would now give to the wrong peer.
-    pub astray: Vec<(&'a str, &'a [IpNet])>,
+    /// Those of the IPsec children that are up under a key in use.
+    pub reqids: BTreeSet<u32>,
+    pub barred: Vec<(&'a Gate, &'a Flow)>,
 }
 
 /// Replaces every rule and lease of the table. Its hooks stay, since a packet could pass between old ones and new.
@@ -79,11 +77,8 @@ pub(super) fn script(name: &str, tunnels: &[&Rules], moment: &Moment) -> String 
     }
     table.add("outward", format!("oifname \"lo\" accept\n{NEIGHBOURS} accept"));
     table.wireguard(tunnels);
-    for (interface, subnets) in &moment.astray {
-        table.add("outward", closest_first("daddr", &[(subnets, format!("oifname {interface:?} drop"))]));
-    }
-    table.nested(tunnels, &moment.children_up);
-    table.foreign_sessions(tunnels, &moment.children_up);
+    table.bar(&moment.barred);
+    table.foreign_sessions(tunnels, &moment.reqids);
     BY_IPSEC.iter().for_each(|taken| table.add("outward", format!("{taken} accept")));
     table.ipsec(tunnels, moment);
     for gate in moment.leases.keys() {
@@ -152,48 +147,31 @@ impl Table {
         self.add("outward", "jump wireguard");
     }
 
-    /// See [`nested`](super::nested).
-    fn nested(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<Flow>]) {
-        let mut jumps = Vec::new();
-        for (rules, up) in tunnels.iter().zip(children_up).filter(|(rules, _)| rules.is_inside_another) {
-            for Flow { near, far, .. } in &rules.flows {
-                let [nears, fars] = [near, far].map(|all| by_size(all.iter().copied()));
-                for ((near_bits, senders), (far_bits, far)) in
-                    nears.iter().flat_map(|it| std::iter::repeat(it).zip(&fars))
-                {
-                    let chain = format!("nested_{}", jumps.len());
-                    let at_home = near.iter().filter(|it| it.prefix_len() > far[0].prefix_len());
-                    let spared = Vec::from_iter(at_home.chain(&rules.except).copied());
-                    self.add(&chain, closest_first("daddr", &[(&spared, "return")]));
-                    for way in
-                        ways(far, (!up.is_empty()).then_some(near_bits + far_bits), tunnels, children_up)
-                    {
-                        self.add(
-                            &chain,
-                            between(&way.near, &way.far, if way.is_rightful { "return" } else { "drop" }),
-                        );
-                    }
-                    self.add(&chain, "drop");
-                    jumps.push(between(senders, far, &format!("jump {chain}")));
+    /// What IPsec carries of it counts as in clear.
+    fn bar(&mut self, barred: &[(&Gate, &Flow)]) {
+        for (nth, (gate, Flow { near, far, .. })) in barred.iter().enumerate() {
+            for (way, side, here, there) in
+                [("outward", "oif", "saddr", "daddr"), ("inward", "iif", "daddr", "saddr")]
+            {
+                if let Gate::WireGuard(interface) = gate {
+                    self.add(way, closest_first(there, &[(far, format!("{side}name {interface:?} drop"))]));
+                } else {
+                    let chain = format!("barred_{nth}_{way}");
+                    self.add(&chain, closest_first(there, &[(far, format!("jump ipsec_{way}"))]));
+                    self.add(way, closest_first(here, &[(near, format!("jump {chain}"))]));
                 }
             }
-        }
-        if !jumps.is_empty() {
-            self.add("nested", beneath_ipsec("oif", "saddr", "sport"));
-            self.add("nested", jumps.concat());
-            self.add("outward", "jump nested");
         }
     }
 
     /// What the kernel gives to a session that is no agent's counts as in clear. ESP in user space has no `reqid`.
-    fn foreign_sessions(&mut self, tunnels: &[&Rules], children_up: &[BTreeSet<Flow>]) {
+    fn foreign_sessions(&mut self, tunnels: &[&Rules], live: &BTreeSet<u32>) {
         if tunnels.iter().all(|rules| rules.gate != Gate::Ipsec) {
             return;
         }
         // The file may choose one, and a session may be from before the agent gave any.
-        let flows = tunnels.iter().flat_map(|rules| &rules.flows).chain(children_up.iter().flatten());
-        let others =
-            BTreeSet::from_iter(flows.map(|flow| flow.reqid).filter(|it| (1..FIRST_REQID).contains(it)));
+        let in_file = tunnels.iter().flat_map(|rules| &rules.flows).map(|flow| &flow.reqid);
+        let others = BTreeSet::from_iter(in_file.chain(live).filter(|it| (1..FIRST_REQID).contains(it)));
         for (chain, way) in [("outward", "out"), ("inward", "in")] {
             let reqid = format!("ipsec {way} reqid");
             let unless =
@@ -271,17 +249,6 @@ fn beneath_ipsec(side: &str, address: &str, port: &str) -> String {
 
 fn set(elements: &BTreeSet<impl ToString>) -> String {
     format!("{{ {} }}", Vec::from_iter(elements.iter().map(ToString::to_string)).join(", "))
-}
-
-/// A rule for each family that both lists have.
-fn between(near: &[IpNet], far: &[IpNet], verdict: &str) -> String {
-    let rule = |ip: &str| {
-        let [near, far] =
-            [near, far].map(|all| BTreeSet::from_iter(all.iter().filter(|it| family(it) == ip)));
-        (!near.is_empty() && !far.is_empty())
-            .then(|| format!("{ip} daddr {} {ip} saddr {} {verdict}\n", set(&far), set(&near)))
-    };
-    ["ip", "ip6"].into_iter().filter_map(rule).collect()
 }
 
 fn family(subnet: &IpNet) -> &'static str {

@@ -2,10 +2,10 @@
 //!
 //! A peer's pre-shared key enters only its next handshake. To end a session, or to force a handshake, the peer is
 //! removed and added again, in one call, so that no crash comes between. Its allowed IPs wait with a stand-in
-//! meanwhile, or a peer with a wider subnet would get its packets. A list that does not fit in that call takes more.
+//! meanwhile, so that no other peer gets their packets. A list that does not fit in that call takes more.
 
-use std::collections::{BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,16 +18,12 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
-use super::allowed_ips::AllowedIps;
-use super::enclaves::{Enclave, around};
 use super::firewall::Firewall;
-use super::rules::{Flow, Gate, Rules, listed, subnet, subnets, without};
+use super::rules::{Flow, Gate, Rules, subnet, subnets};
 use super::table::KEYED_GROUP;
-use super::wireguard_file::File;
 use super::{Absent, Device, MAX_CALLS, SharedLook, run};
 use crate::clock;
 use crate::protocol::{Key, Trial};
-use crate::records::WireGuardPeer;
 
 /// Only a peer with a keepalive shakes hands without waiting for traffic.
 const KEEPALIVE_S: &str = "25";
@@ -66,7 +62,7 @@ impl Settings {
             );
         }
         let flows = vec![Flow { far, ..Flow::default() }];
-        Ok(Rules::new(Gate::WireGuard(self.interface.clone()), flows, except))
+        Ok(Rules { gate: Gate::WireGuard(self.interface.clone()), flows, except })
     }
 
     pub(crate) fn check(&self) -> Result<()> {
@@ -93,7 +89,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    fn subnets(&self) -> impl Iterator<Item = IpNet> {
+    pub(super) fn subnets(&self) -> impl Iterator<Item = IpNet> {
         self.allowed_ips.split(',').filter_map(|text| subnet(text).ok())
     }
 }
@@ -118,49 +114,13 @@ pub fn parse_dump(text: &str) -> Result<(u16, HashMap<String, Peer>)> {
     Ok((port.context("`wg show` printed no port")?, text.lines().skip(1).map(peer).collect::<Result<_>>()?))
 }
 
-fn allowed_ips(peers: &HashMap<String, Peer>) -> AllowedIps<'_> {
-    peers.iter().flat_map(|(key, peer)| peer.subnets().map(move |it| (it, &**key))).collect()
+pub(crate) async fn dump(interface: &str) -> Result<(u16, HashMap<String, Peer>)> {
+    parse_dump(&run("wg", &["show", interface, "dump"], "").await?)
 }
 
-/// An interface as its own file has it, and as it is now if it is there.
-pub(crate) struct Setup {
-    path: PathBuf,
-    file: Result<File>,
-    live: HashMap<String, Peer>,
-}
-
-impl Setup {
-    pub async fn read(Settings { interface, file, .. }: &Settings) -> Self {
-        let path = file.clone().unwrap_or_else(|| format!("/etc/wireguard/{interface}.conf").into());
-        let read = |path: &Path| File::parse(&Zeroizing::new(std::fs::read_to_string(path)?));
-        let dump = run("wg", &["show", interface, "dump"], "").await.and_then(|text| parse_dump(&text));
-        Self { file: read(&path), path, live: dump.map(|(_, peers)| peers).unwrap_or_default() }
-    }
-
-    /// Why a tunnel to this peer could pass traffic under no key of its own.
-    pub fn refusals(&self, peer: &str, rules: &Rules) -> Vec<String> {
-        let (path, mut all) = (self.path.display(), Vec::new());
-        match &self.file {
-            Ok(file) => all.extend(file.refusal(peer).map(|why| format!("in {path}, {why}"))),
-            Err(cause) => all.push(format!(
-                "cannot read {path}: {cause:#}. Name WireGuard's own file in `wireguard.file`, or /dev/null if none has this peer"
-            )),
-        }
-        let filed = self.file.iter().flat_map(|file| &file.peers);
-        let filed =
-            filed.flat_map(|it| it.allowed_ips.iter().map(|subnet| (*subnet, &*it.public_key))).collect();
-        let live = allowed_ips(&self.live);
-        let wider = [&filed, &live].into_iter().flat_map(|allowed| allowed.wider(peer, rules));
-        for (subnet, owner) in BTreeSet::from_iter(wider) {
-            let inside = Vec::from_iter(rules.far().filter(|far| subnet.contains(far)));
-            all.push(format!(
-                "peer {owner} would get its packets if its own peer went. Give that another interface, or in its \
-                 `AllowedIPs` replace {subnet} with {}",
-                listed(&without(subnet, &inside))
-            ));
-        }
-        all
-    }
+/// Nobody has its private key.
+pub(super) fn stand_in_for(peer: &str) -> String {
+    BASE64_STANDARD.encode(Sha256::digest(peer))
 }
 
 pub(crate) struct Interface {
@@ -182,9 +142,9 @@ impl Interface {
         }
     }
 
-    pub async fn list_peers(&self) -> Result<HashMap<String, Peer>> {
-        let (port, peers) = parse_dump(&self.wg("show", &["dump"], "").await?)?;
-        self.firewall.note(&self.name, port, &allowed_ips(&peers)).await;
+    async fn list_peers(&self) -> Result<HashMap<String, Peer>> {
+        let (port, peers) = dump(&self.name).await?;
+        self.firewall.note_port(&self.name, port).await;
         Ok(peers)
     }
 
@@ -225,8 +185,6 @@ pub(crate) struct WireGuard {
     pub interface: Arc<Interface>,
     pub peer: String,
     pub is_master: bool,
-    /// Every tunnel's.
-    pub enclaves: Arc<HashMap<WireGuardPeer, Vec<Enclave>>>,
 }
 
 impl WireGuard {
@@ -241,12 +199,7 @@ impl WireGuard {
         let peer = peers
             .get(&self.peer)
             .ok_or_else(|| anyhow!(Absent(format!("{name} has no peer {}", self.peer))))?;
-        Ok(read(peer, peers.get(&self.stand_in())))
-    }
-
-    /// Nobody has its private key.
-    fn stand_in(&self) -> String {
-        BASE64_STANDARD.encode(Sha256::digest(&self.peer))
+        Ok(read(peer, peers.get(&stand_in_for(&self.peer))))
     }
 
     /// Ends the session, if the peer still has one of these keys.
@@ -265,32 +218,6 @@ impl WireGuard {
         }
     }
 
-    fn enclaves_of(&self, peer: &str) -> &[Enclave] {
-        self.enclaves.get(&[self.interface.name.clone(), peer.into()]).map_or(&[], Vec::as_slice)
-    }
-
-    async fn leave_enclaves(&self) -> Result<()> {
-        let enclaves = self.enclaves_of(&self.peer);
-        if enclaves.is_empty() {
-            return Ok(());
-        }
-        let peers = self.interface.peers.get(self.interface.list_peers()).await?;
-        // The others cut by the same look, so only what they will keep counts.
-        let kept_inside = |outer: IpNet| {
-            peers.iter().filter(|it| *it.0 != self.peer).flat_map(move |(key, peer)| {
-                let inside = peer.subnets().filter(move |it| outer.contains(it));
-                inside.flat_map(|it| around(self.enclaves_of(key), it, std::iter::empty()))
-            })
-        };
-        let allowed = Vec::from_iter(peers.get(&self.peer).into_iter().flat_map(Peer::subnets));
-        let left = Vec::from_iter(allowed.iter().flat_map(|it| around(enclaves, *it, kept_inside(*it))));
-        if left != allowed {
-            let list = Vec::from_iter(left.iter().map(IpNet::to_string)).join(",");
-            self.interface.allow_ips(&self.peer, &list).await?;
-        }
-        Ok(())
-    }
-
     /// The session goes on.
     async fn set(&self, key: &Key) -> Result<()> {
         // `wg set` would add a peer that is missing.
@@ -306,7 +233,7 @@ impl WireGuard {
         };
         let (endpoint, allowed_ips, keepalive) = self.look_at_both(settings).await?;
         let keepalive = if self.is_master && keepalive == "off" { KEEPALIVE_S } else { &keepalive };
-        let (stand_in, remove) = (self.stand_in(), ["peer", &self.peer, "remove"]);
+        let (stand_in, remove) = (stand_in_for(&self.peer), ["peer", &self.peer, "remove"]);
         let (dismiss, mut rest) = (["peer", &stand_in, "remove"], vec!["persistent-keepalive", keepalive]);
         if endpoint != NONE {
             rest.extend(["endpoint", &endpoint]);
@@ -372,9 +299,7 @@ impl Device for WireGuard {
     }
 
     async fn audit(&self, keep: Option<&Key>) -> Result<bool> {
-        // At once, so that the two share a look.
-        let (left, is_sound) = tokio::join!(self.leave_enclaves(), self.is_as_settled(keep));
-        is_sound.and_then(|is_sound| if is_sound { left.map(|()| true) } else { Ok(false) })
+        self.is_as_settled(keep).await
     }
 }
 

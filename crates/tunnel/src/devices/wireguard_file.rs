@@ -21,6 +21,13 @@ pub(super) struct FilePeer {
     pub allowed_ips: Vec<IpNet>,
 }
 
+/// Why loading a file at both ends could pass traffic for a peer.
+pub(super) struct Flaw {
+    pub advice: String,
+    /// The file keeps no key of this end's own. Otherwise it is harmless unless the other end's has the same one.
+    pub is_certain: bool,
+}
+
 /// So many letters of base64 are 36 bits.
 const TAG_LETTERS: usize = 6;
 
@@ -51,22 +58,22 @@ impl File {
         Ok(file)
     }
 
-    /// Why loading it at both ends could pass traffic for this peer, if it could.
-    ///
     /// A key that begins as the peer's public key does cannot be the one that the other end's file must have.
-    pub(super) fn refusal(&self, public_key: &str) -> Option<String> {
+    pub(super) fn flaw(&self, public_key: &str) -> Option<Flaw> {
         let tag = public_key.get(..TAG_LETTERS)?;
-        let mut entries = self.peers.iter().filter(|peer| peer.public_key == public_key);
+        let keys = || self.peers.iter().filter(|it| it.public_key == public_key).map(|it| &it.preshared_key);
         if self.saves_itself {
-            Some("remove `SaveConfig`, which would save a key that both ends have".into())
-        } else {
-            entries.any(|peer| !peer.preshared_key.starts_with(tag)).then(|| {
-                format!(
-                    "its peer needs a `PresharedKey` that begins as its `PublicKey` does, so that the two ends' \
-                     files share none. Make one with: wg genpsk | sed 's|^.\\{{{TAG_LETTERS}\\}}|{tag}|'"
-                )
-            })
+            let advice = "remove `SaveConfig`, which would save a key that both ends have".into();
+            return Some(Flaw { advice, is_certain: true });
         }
+        keys().any(|key| !key.starts_with(tag)).then(|| Flaw {
+            advice: format!(
+                "its peer needs a `PresharedKey` that begins as its `PublicKey` does, so that the two ends' \
+                 files share none. Make one with: wg genpsk | sed 's|^.\\{{{TAG_LETTERS}\\}}|{tag}|'"
+            ),
+            // WireGuard takes all zeros for none.
+            is_certain: keys().any(|key| key.trim_matches(['A', '=']).is_empty()),
+        })
     }
 }
 
@@ -90,7 +97,7 @@ mod tests {
             (format!("[Peer]\nPublicKey = {EAST}\n[Peer]\n{own}"), true),
             (format!("[Interface]\nSaveConfig = true\n[Peer]\nPublicKey = {EAST}\n{own}"), true),
         ] {
-            assert_eq!(File::parse(&text).unwrap().refusal(EAST).is_some(), is_refused, "{text}");
+            assert_eq!(File::parse(&text).unwrap().flaw(EAST).is_some(), is_refused, "{text}");
         }
     }
 }
