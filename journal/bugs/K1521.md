@@ -1,6 +1,4 @@
-# K1521: after several lost disks, a moved slave's read keys can stay stored until they expire
-
-**Known issue.** If a source loses its disks and every deed of a read key, just after the key's slave has moved, the key stays on disk for its lifetime. Nobody else can get it. That is past the fault budget. With one lost disk it is fixed.
+# K1521: after several lost disks, a moved slave's read keys stayed stored until they expired
 
 **Found by** the fault search in seed 1458, once T781's excuse `Stranded` had gone. One lost disk was enough.
 
@@ -10,9 +8,13 @@
 
 A first guess was that the source never learns the owner again. A script with the move after the lost disk refuted that: the owner comes back in a deed.
 
-**Fix.** A source looks again once its destination lists a read key, and for as long as it holds a read key of unknown owner.
+Looking again once a read key was listed mended one lost disk. In the seed, both of the source's machines and its recorder lose their disks, so no deed brings the owner back.
 
-**Still open.** In the seed, both of the source's machines and one more node lose their disks. Its trace, from before the fix, has no deed of the key afterwards, so nothing brings the owner back.
-The destination knows the owner. It could send `Owners` after each read key that it restores, which 0.4.0 ignores at a source. The trap is that a source counts keys by their `issued`, for the quota and the deeds. That was not tried.
+**Fix.** A source asks the destination whose each read key is that it has no owner for, every 5 s until it knows ([`owners.rs`](../../crates/site/core/src/stock/ledger/owners.rs)). It checks the answer against the key's tag, and stores it.
+A read key is in no quota, so nothing counts it. It looks for strays whenever such an owner comes back, so the scan of all its keys every 5 s has gone. Nothing is asked before `finalise`.
 
-**Tests.** `a_slave_that_has_moved_moves_on_from_a_key_whose_source_then_loses_its_disk` in `crates/lab/sim/tests/scripted/endings.rs` fails without the fix. `two_thousand_seeds_break_no_promise_and_reach_every_case` expects seed 1458 to fail for what is left.
+**What lost.** Sending `Owners` after each restored key would miss a key that is read only after it has been restored.
+
+If both ends and the recorder have lost the owner, no node knows whose the key is, and it lasts as an uncollected one does.
+
+**Tests.** `a_slave_that_has_moved_moves_on_from_a_key_whose_source_then_loses_its_disk` and `it_moves_on_although_every_recorder_has_lost_its_disk_too` in `crates/lab/sim/tests/scripted/endings.rs`, and seed 1458 in `two_thousand_seeds_break_no_promise_and_reach_every_case`.

@@ -55,14 +55,21 @@ Its master's token stays behind, since a retry may have had other keys by then.
 - Merging the copy's whole ledger. Owners, tokens and wraps are not needed: a key that a peer sends again has none either.
 - Ranges at the copy's end alone. A run that binds in a session which is already dead could record serials that its peer has finished.
 
-**Cost.** One more write of the watermark for each run and stock, and up to 16 ranges in it. Nothing is offered before `finalise`.
+**Cost.** One more write of the watermark for each run and stock, and its ranges in it. Nothing is offered before `finalise`.
 A destination's copy cannot tell which keys were issued, so all that it had in the range are shipped, and stay until they expire.
 
-**What still gets 400.** All of these come after a restore of both ends. The first is [L1700](L1700.md). The others follow from the code, and have no test.
+**The narrower cases** that this left are ended too, each with a test in `leftovers.rs` or `many_leftovers.rs`.
 
-- The copy takes its original's place before it is stopped.
-- The slave asks before its key's batch has been named to its node. That is a quarter of a second for each 512 keys.
-- Either end has had more than 16 runs that bound keys in that stock since, or has missed the first bind after the restore, or is retired.
+| Case | Now |
+|---|---|
+| The copy takes its original's place before it is stopped | [L1700](L1700.md) |
+| The slave asks before its key's batch has been named | Each batch says where the copy's keys end. Both ends answer `catching_up` for a skipped serial below that, until the copy has been silent for 10 s. |
+| More than 16 runs have bound keys since | A range stays until its keys would have expired by the clock, up to 1,024 ranges. The latest 16 stay whatever the clock says. |
+| One end has missed the first bind, or has lost its disk since | The end that is ahead sends its ranges before its newer keys |
+| The other end is retired | The key is taken on this end's word, marked, as one from an old disk is |
+
+Two things stay as they were. A key gets a whole new lifetime, as at any restart, since no clock is trusted to end a key.
+An imported key also needs its line in the gateway's book, which is on no disk that is left if the gateway was restored too.
 
 **Tests.** `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, for cuts of up to 10 minutes, and `crates/lab/sim/tests/scripted/copies/leftovers.rs`. `bugs/cases/l78_keys_of_a_stopped_copy.py` runs on real processes.
 
@@ -99,7 +106,7 @@ A model that did not write the fix tried to break it. No key came back that a su
 | Both directions and within a site, with a standby, tokens, recovery sites and a revocation | Each key came back once and marked, and the revoked one did not |
 | The same pairs and a revocation under approvals, once | They came back marked, and the revoked one did not |
 | From 0.4.0 to this release, back and forth again, once | No key was lost or came twice, and IDs rose |
-| The restore before `finalise`, once | 400, and still after it: [L1703](L1703.md), open |
+| The restore before `finalise`, once | 400, and still after it: [L1703](L1703.md), fixed since |
 | A gateway, restored with the rest, once | Keys that had been read stayed finished. An imported key that was waiting got 400, presumably since the gateway's book had gone back. |
 
 **Not tried.** Two copies of one node, a move of the master, a copy from an old backup, retries under a lost token, and clocks that have gone back.

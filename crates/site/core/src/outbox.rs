@@ -83,11 +83,13 @@ fn awaits(message: &Message) -> Awaits {
             | LedgerMessage::Ask(_)
             | LedgerMessage::Answer(..)
             | LedgerMessage::Compared
+            | LedgerMessage::Whose(_)
+            | LedgerMessage::Skipped(_)
             | LedgerMessage::Recount => Nothing,
         },
         // The key's shipment has waited for its marks.
         Message::Restoring(RestoringMessage::Restore(..) | RestoringMessage::Wanted(..)) => Nothing,
-        Message::Restoring(RestoringMessage::Found(_) | RestoringMessage::Awaited(_)) => Commit,
+        Message::Restoring(RestoringMessage::Found(..) | RestoringMessage::Awaited(_)) => Commit,
         Message::Forwarding(message) => match message {
             ForwardingMessage::Sighted(_, sighting, _) if sighting.is_coming() => Nothing,
             ForwardingMessage::Fates(fates) if fates.gone.is_empty() => Nothing,

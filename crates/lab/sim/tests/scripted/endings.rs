@@ -292,3 +292,28 @@ fn a_slave_that_has_moved_moves_on_from_a_key_whose_source_then_loses_its_disk()
         assert!(!is_stored, "the key is still stored");
     }
 }
+
+/// K1521. No deed is left, so only the destination knows whose the key is.
+#[test]
+fn it_moves_on_although_every_recorder_has_lost_its_disk_too() {
+    for (home, is_read_first) in [(A, true), (R1, true), (R1, false)] {
+        let (mut net, pair, mut mover) = (Net::warm(), Pair::a_to_b(), Default::default());
+        let keys = net.ask(&pair).unwrap();
+        if is_read_first {
+            read_under_token(&mut net, &pair, &keys);
+        }
+        net.wait(3 * SECOND);
+        let recorder = net.recorder(A).unwrap();
+        assert_ne!(recorder, B);
+        net.restart(&[A, recorder], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        if !is_read_first {
+            read_under_token(&mut net, &pair, &keys);
+        }
+        crate::moves::relocate(&mut net, &mut mover, "slave-0", B, home);
+        net.wait(10 * SECOND);
+        read_on(&mut net, &Pair::new(0, A, home), &[90]);
+        let is_stored = EVERY_NODE.iter().any(|node| net.disk_holds(*node, keys.keys[0].1.expose()));
+        assert!(!is_stored, "the key is still stored");
+    }
+}

@@ -42,7 +42,7 @@ pub(crate) enum ToPartner {
     View(Box<ViewMessage>),
     /// The receiver, or the sender, is another node's recorder.
     Recovery(Box<RecoveryMessage>),
-    /// To or from a stopped copy. Between the active machine and a standby, it names the standby's connection to that.
+    /// Between the active machine and a standby, it names the standby's connection to a stopped copy, if it is for that.
     Leftovers(Option<u64>, Leftovers),
 }
 
@@ -53,8 +53,8 @@ pub(crate) enum Leftovers {
     Extents(Vec<(StockId, Range<u64>)>),
     /// The node has never had keys for these.
     Skipped(StockId, Vec<Range<u64>>),
-    /// The lowest of the copy's keys among those, each as its record.
-    Keys(StockId, Vec<(KeyId, Secret)>),
+    /// The lowest of the copy's keys among those, each as its record, and the serial after its highest.
+    Keys(StockId, Vec<(KeyId, Secret)>, u64),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

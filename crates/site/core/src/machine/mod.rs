@@ -60,7 +60,7 @@ pub struct Machine {
     /// Until then, its queue may hold calls that its partner has served meanwhile.
     has_stale_calls_until: Micros,
     takeovers: u64,
-    /// When it next offers its [`leftovers`], if it has been stopped.
+    /// When it next offers its [`leftovers`].
     next_offer: Micros,
 }
 

@@ -96,10 +96,10 @@ impl Node {
         self.stocks.skipped_within(stock, serials)
     }
 
-    /// That copy has these keys among them.
-    pub(crate) fn on_leftovers(&mut self, now: Now, stock: StockId, records: Vec<(KeyId, Secret)>) {
+    /// That copy has these keys among them, and more below `end`.
+    pub(crate) fn on_leftovers(&mut self, now: Now, stock: StockId, records: Vec<(KeyId, Secret)>, end: u64) {
         self.set_time(now);
-        self.stocks.on_leftovers(&mut self.env, stock, records);
+        self.stocks.on_leftovers(&mut self.env, stock, records, end);
     }
 
     pub(crate) fn facts(&mut self) -> &mut Facts {

@@ -26,7 +26,8 @@ use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::pool::Ruling;
 use crate::wire::{
-    BlockId, Envelope, ForwardingMessage, Message, PoolMessage, ShippingMessage, StockId, Ticket,
+    BlockId, Envelope, ForwardingMessage, LedgerMessage, Message, PoolMessage, ShippingMessage, StockId,
+    Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, StockStatus};
 
@@ -132,14 +133,28 @@ impl End {
     }
 
     pub fn name_strays(&mut self, env: &mut Env, word: &ForHome) {
-        // They are named again and again, and would pile up for a node that is down.
-        if env.now >= self.shared.channel.liveness.heard + NAMED_WHILE_HEARD {
-            return self.shared.channel.probe(env);
+        if !self.is_heard(env) {
+            return;
         }
         let strays =
             word.strays.chunks(CLAIMS_PER_MESSAGE).map(|part| ForwardingMessage::Strays(part.to_vec()));
         let partings = word.partings.iter().cloned().map(ForwardingMessage::ReadOn);
         strays.chain(partings).for_each(|message| _ = self.tell(env, message));
+    }
+
+    pub fn ask_whose(&mut self, env: &mut Env, ids: Vec<KeyId>) {
+        if self.is_heard(env) {
+            ids.chunks(CLAIMS_PER_MESSAGE).for_each(|it| self.shared.send(LedgerMessage::Whose(it.to_vec())));
+        }
+    }
+
+    /// What is said again and again would pile up for a node that is down, so that is only probed.
+    fn is_heard(&mut self, env: &mut Env) -> bool {
+        let is_heard = env.now < self.shared.channel.liveness.heard + NAMED_WHILE_HEARD;
+        if !is_heard {
+            self.shared.channel.probe(env);
+        }
+        is_heard
     }
 
     /// Returns whether there is anything to send.

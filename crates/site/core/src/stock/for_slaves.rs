@@ -1,12 +1,13 @@
 //! What `dec_keys` asks of the stocks: whether its slave can have each key.
 //!
-//! A key that is not here may still come, in five ways:
+//! A key that is not here may still come, in six ways:
 //!
 //! | The key                                        | Comes by                           |
 //! |------------------------------------------------|------------------------------------|
 //! | is in the ledger, but was lost or dropped      | [`restoring`](super::sync::restoring)    |
 //! | is between two applications of this node       | its [`keepers`](super::local::keepers)    |
 //! | was bound with another run or copy of the node | [`ledger_sync`](super::sync::ledger_sync) |
+//! | is only on a disk that was not restored        | [`leftovers`](super::leftovers)    |
 //! | was bound with a former home of the slave      | [`forwarding`](super::forwarding)  |
 //! | was within a former home that has been lost    | [`salvage`](super::moved::salvage)        |
 
@@ -46,7 +47,8 @@ impl Stocks {
             self.ask_for(env, inbound, id.untagged(), !refuse_single_path);
             return Finding::Unsure(WaitingFor::Recovery);
         }
-        let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at);
+        let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at)
+            || self.common.ledger.is_on_offer(env, (inbound, id.untagged()));
         match self.seek_at_former_homes(env, claim, is_heirloom) {
             Denied::NotFound | Denied::Refused(_) if is_heirloom => Finding::Unsure(WaitingFor::Recovery),
             Denied::NotFound if may_come => Finding::Unsure(WaitingFor::Recovery),

@@ -1,6 +1,6 @@
-//! Takes in the keys that only a [stopped copy](crate::machine) of one of this node's machines has.
+//! Takes in the keys that only a [stopped copy](crate::machine), or one machine's own records, still have.
 //!
-//! A key is taken only if both of its ends have [skipped](super::ledger) its serial, so neither has finished it.
+//! A key is taken only if both of its ends have [skipped](super::ledger) its serial, so neither has finished it. A retired end has no say.
 //! The other end stores its ID first, or the next comparison would take it for finished. This end then enters the
 //! key, and [ships](super::sync::restoring) it as any that the other has lost. The copy keeps it meanwhile, and offers it again.
 
@@ -20,18 +20,21 @@ use crate::{KeyId, Secret};
 impl Stocks {
     /// The parts of a copy's serials that this node has never had keys for.
     pub fn skipped_within(&self, stock: StockId, serials: &Range<u64>) -> Vec<Range<u64>> {
-        let Some(account) = self.common.ledger.find_account(stock) else { return vec![serials.clone()] };
-        let parts = account.skipped().map(|it| it.start.max(serials.start)..it.end.min(serials.end));
-        parts.filter(|part| !part.is_empty()).collect()
+        let account = self.common.ledger.find_account(stock);
+        account.map_or_else(|| vec![serials.clone()], |it| it.skipped_within(serials))
     }
 
-    pub fn on_leftovers(&mut self, env: &mut Env, stock: StockId, records: Vec<(KeyId, Secret)>) {
+    pub fn on_leftovers(&mut self, env: &mut Env, stock: StockId, records: Vec<(KeyId, Secret)>, below: u64) {
         let Common { ledger, serials, .. } = &mut self.common;
         let is_within = (stock.source, stock.destination) == (env.me(), env.me());
-        let peer = stock.peer_of(env.me()).filter(|peer| !env.is_retired(*peer));
-        if !serials.is_leased() || stock.is_for_guests() || !is_within && peer.is_none() {
+        if stock.is_for_guests() || !is_within && stock.peer_of(env.me()).is_none() {
             return;
         }
+        records.iter().take(1).for_each(|(first, _)| ledger.on_offered(env, stock, first.serial()..below));
+        if !serials.is_leased() {
+            return;
+        }
+        let peer = stock.peer_of(env.me()).filter(|peer| !env.is_retired(*peer));
         let mut end = peer.map(|_| self.table.activate(env, stock));
         if let Some(end) = &mut end {
             end.connect(env);
@@ -55,14 +58,14 @@ impl Stocks {
                         ledger.on_entered_below(env, stock, untagged.serial() + 1);
                     }
                 }
-            } else if is_within {
+            } else if peer.is_none() {
                 ledger.enter_leftover(env, stock, untagged, stored);
             } else {
                 offered.insert(untagged, stored);
             }
         }
         if let Some(end) = end.filter(|_| !offered.is_empty()) {
-            end.shared.send(RestoringMessage::Found(offered.keys().copied().collect()));
+            end.shared.send(RestoringMessage::Found(offered.keys().copied().collect(), below));
             end.ledger_sync.restoring.offered = offered;
         }
     }
@@ -75,8 +78,10 @@ pub(super) fn on_found(
     shared: &mut Shared,
     restoring: &Restoring,
     mut ids: Vec<KeyId>,
+    below: u64,
 ) {
     let Common { ledger, serials, .. } = common;
+    ids.iter().take(1).for_each(|first| ledger.on_offered(env, shared.id, first.serial()..below));
     ids.truncate(LEFTOVERS_AT_ONCE);
     ids.retain(|untagged| shared.id.source != env.me() || !restoring.offered.contains_key(untagged));
     ids.retain(|&untagged| {

@@ -35,7 +35,12 @@ pub enum LedgerMessage {
     /// The sender will ask no more.
     Compared,
     /// Whose these waiting keys are, so that a revocation erases them although their source is gone.
+    /// It also answers `Whose`.
     Owners(Vec<KeyClaim>),
+    /// The source holds these read keys, and has lost their owners.
+    Whose(Vec<KeyId>),
+    /// Comes before the first `Newer`. The sender has never had keys for these either.
+    Skipped(Vec<Range<u64>>),
 }
 
 /// Of the digests of the sender's unfinished keys in a range.

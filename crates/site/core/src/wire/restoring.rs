@@ -11,8 +11,8 @@ pub enum RestoringMessage {
     Restore(Binding, Vec<RetryToken>),
     /// Asks for a lost key ahead of the rest, and says whether a slave that waits for it would take it over one path.
     Wanted(KeyId, bool),
-    /// A stopped copy of the sender has these keys, and the sender has never had them.
-    Found(Vec<KeyId>),
+    /// A stopped copy of the sender has these keys, and more below this serial. The sender has never had them.
+    Found(Vec<KeyId>, u64),
     /// Answers `Found`. The sender has never had these either, and has stored their IDs.
     Awaited(Vec<KeyId>),
 }

@@ -1,6 +1,5 @@
 //! A stopped copy's keys are taken in if no other disk has ever had them, and only then.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::Denied;
 use keybraid_core::wire::RestoringMessage;
 
@@ -90,7 +89,7 @@ fn it_comes_back_although_either_end_crashes_at_any_step() {
             sent.packet
                 .messages()
                 .iter()
-                .any(|it| matches!(it, Message::Restoring(RestoringMessage::Found(_))))
+                .any(|it| matches!(it, Message::Restoring(RestoringMessage::Found(..))))
         };
         net.begin(Fault::SlowDisk { node, sync_time: 30 * MILLISECOND });
         let (first, deadline) = (net.sent.len(), net.now() + 5 * SECOND);
@@ -131,15 +130,98 @@ fn a_key_that_was_finished_after_the_copy_was_made_stays_finished() {
     }
 }
 
-/// So the copy is not stopped. It takes that machine's place, and its disk is overwritten.
+/// L1700. So the copy is not stopped. It takes that machine's place, and its disk is overwritten.
 #[test]
-fn it_would_come_back_although_the_copys_original_has_died_meanwhile() {
+fn it_comes_back_although_the_copys_original_has_died_meanwhile() {
+    for pair in pairs() {
+        let (mut net, _) = covered_and_active_on(Side::First);
+        let (keys, cut) = leave_a_key_with_a_copy(&mut net, &pair, Side::First, false);
+        net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::Second)));
+        net.wait(SECOND);
+        net.end(cut);
+        net.wait(5 * SECOND);
+        assert!(final_reply(&mut net, &pair, &keys).expect("the copy's disk had the key").possible_repeat);
+        assert_stays_away(&mut net, &pair, &keys);
+    }
+}
+
+/// A standby is left out of the restore. Its cover does not wait for the key's other end, and the key outlasts its restart.
+#[test]
+fn a_key_that_a_copy_has_overwritten_waits_on_that_disk_for_its_other_end() {
+    for (takes_over, outage) in [(false, SECOND), (true, SECOND), (false, 4300 * SECOND)] {
+        let ((mut net, _), pair) = (covered_and_active_on(Side::First), Pair::a_to_b());
+        net.rekey_for(SECOND, &pair);
+        let crash = Crash { disk: net.back_up(), ..Crash::default() };
+        let keys = net.ask(&pair.clone().with(|request| request.key_bytes = 100)).unwrap();
+        let kill = |side, crash| Fault::Kill(A, crash).at(Which::Side(side));
+        let away = net.begin(kill(Side::Second, Crash::default()));
+        let restores =
+            EVERY_NODE.map(|node| net.begin(Fault::Kill(node, crash).at(Which::Side(Side::First))));
+        net.wait(100 * MILLISECOND);
+        restores.into_iter().for_each(|restore| net.end(restore));
+        net.within(20 * SECOND, |net| {
+            net.world().take_over(A.into());
+            net.try_rekey(&pair).is_ok()
+        });
+        let other_end = net.kill(B, DiskFate::Kept);
+        net.end(away);
+        for _ in 0..2 {
+            net.within(10 * SECOND, |net| net.status(A).machine.covered);
+            let restart = net.begin(kill(Side::Second, Crash::default()));
+            net.wait(SECOND);
+            net.end(restart);
+        }
+        net.within(10 * SECOND, |net| net.status(A).machine.covered);
+        if takes_over {
+            net.begin(kill(Side::First, Crash::default()));
+        }
+        net.wait(outage);
+        net.end(other_end);
+        net.wait(5 * SECOND);
+        assert_eq!(final_reply(&mut net, &pair, &keys).is_ok(), outage == SECOND);
+        assert_stays_away(&mut net, &pair, &keys);
+        let (key, second) = (keys.keys[0].1.expose(), MachineId { node: A, side: Side::Second });
+        let holds = |value: &keybraid_core::Secret| value.expose().windows(key.len()).any(|it| it == key);
+        assert!(!net.world().machine_disk(second).values().any(holds), "the key is still stored");
+    }
+}
+
+#[test]
+fn it_comes_back_after_twenty_runs_of_each_end() {
     let ((mut net, _), pair) = (covered_and_active_on(Side::First), Pair::a_to_b());
     let (keys, cut) = leave_a_key_with_a_copy(&mut net, &pair, Side::First, false);
-    net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::Second)));
-    net.wait(SECOND);
+    for run in 0..20 {
+        net.restart(&[B], DiskFate::Kept);
+        net.world().hand_over(A);
+        net.wait(3 * SECOND);
+        net.rekey(&pair.clone().with(|request| request.key_bytes = 40 + run));
+    }
     net.end(cut);
-    net.wait(5 * SECOND);
-    let denial = final_reply(&mut net, &pair, &keys).err();
-    open_bug("L1700", "Some(NotFound)", || assert_eq!(denial, None, "the copy's disk had the key"));
+    net.wait(3 * SECOND);
+    final_reply(&mut net, &pair, &keys).unwrap();
+}
+
+/// The other end then learns of the later keys from a comparison, and not from their bind.
+#[test]
+fn it_comes_back_although_the_other_end_has_missed_the_first_bind() {
+    let ((mut net, _), pair) = (covered_and_active_on(Side::First), Pair::a_to_b());
+    let (keys, cut) = leave_a_key_with_a_copy(&mut net, &pair, Side::First, false);
+    net.rekey(&pair.clone().with(|request| request.key_bytes = 40));
+    net.restart(&[B], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    net.end(cut);
+    net.wait(3 * SECOND);
+    final_reply(&mut net, &pair, &keys).unwrap();
+}
+
+#[test]
+fn it_comes_back_although_its_source_has_been_retired() {
+    let ((mut net, _), pair) = (covered_and_active_on(Side::First), Pair::new(0, B, A));
+    let (keys, cut) = leave_a_key_with_a_copy(&mut net, &pair, Side::First, false);
+    net.kill(B, DiskFate::Kept);
+    crate::moves::retire(&mut net, B);
+    net.end(cut);
+    net.wait(3 * SECOND);
+    assert!(final_reply(&mut net, &pair, &keys).unwrap().possible_repeat);
+    assert_stays_away(&mut net, &pair, &keys);
 }

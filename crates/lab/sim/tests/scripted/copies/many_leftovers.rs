@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
-use keybraid_core::wire::AFTER_0_4;
+use keybraid_core::wire::{AFTER_0_4, RestoringMessage};
 use keybraid_core::{Denied, Limits};
 use keybraid_sim::mover::Mover;
 
@@ -119,6 +118,25 @@ fn thousands_come_back_while_another_pair_rekeys() {
 }
 
 #[test]
+fn a_slave_that_asks_before_its_keys_batch_has_come_is_not_denied() {
+    for copied in [A, B] {
+        let calls = Vec::from_iter((1..=40).map(|it| odd(&Pair::new(it, A, B)).with(|it| it.count = 64)));
+        let mut story = Story::of(&[copied], &calls);
+        story.net.wait(20 * SECOND);
+        let first = story.net.sent.len();
+        story.net.end(story.cuts.remove(0));
+        let is_found = |it: &&Message| matches!(it, Message::Restoring(RestoringMessage::Found(..)));
+        story.net.within(5 * SECOND, |net| {
+            net.sent[first..].iter().any(|sent| sent.packet.messages().iter().any(|it| is_found(&it)))
+        });
+        let denial = story.net.collect(&calls[39], &story.keys[39]).err();
+        assert_eq!(denial, Some(Denied::Refused(Refusal::CatchingUp)));
+        story.net.wait(30 * SECOND);
+        story.reply(&calls[39], 39).unwrap();
+    }
+}
+
+#[test]
 fn keys_within_the_node_and_to_each_peer_come_back_together() {
     let ends = [(A, A), (A, B), (A, R1), (A, R2), (A, R3), (B, A), (A, A), (A, B), (A, R1), (A, R2)];
     let calls = Vec::from_iter((1..).zip(ends).map(|(it, (from, to))| odd(&Pair::new(it, from, to))));
@@ -192,9 +210,9 @@ fn nothing_comes_back_until_the_upgrade_is_finalised() {
     story.assert_comes_once(&pair, 0);
 }
 
-/// The operator's commands reach only the machines that the map lists.
+/// L1703. The operator's commands reach only the machines that the map lists.
 #[test]
-fn it_would_come_back_although_the_copy_is_not_told_of_that() {
+fn it_comes_back_although_the_copy_is_not_told_of_that() {
     let pair = odd(&Pair::a_to_b());
     let mut story = Story::of(&[A], std::slice::from_ref(&pair));
     set_protocol(&mut story.net, AFTER_0_4 - 1);
@@ -204,8 +222,7 @@ fn it_would_come_back_although_the_copy_is_not_told_of_that() {
         world.reconfigure_original(machine, |it| Arc::make_mut(&mut it.topology).protocol = Some(AFTER_0_4));
     }
     story.net.wait(5 * SECOND);
-    let denial = story.reply(&pair, 0).err();
-    open_bug("L1703", "Some(NotFound)", || assert_eq!(denial, None, "the copy's disk has the key"));
+    story.assert_comes_once(&pair, 0);
 }
 
 /// Only one node goes back, to before the key or to empty disks, so its peers know that the key has ended.

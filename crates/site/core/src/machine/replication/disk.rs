@@ -8,7 +8,7 @@ use crate::encoding::encode_secret;
 use crate::journal::{self, Record, Records};
 use crate::machine::api::Action;
 use crate::machine::port::Port;
-use crate::stock::{Ledger, Preload};
+use crate::stock::{Ledger, Overwritten, Preload};
 use crate::succession::Place;
 use crate::view::register::Note;
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
@@ -27,6 +27,7 @@ pub(in crate::machine) struct Disk {
     /// standby has no use for it.
     records: Option<Records>,
     pub preload: Preload,
+    pub overwritten: Overwritten,
     pub place: Place,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
@@ -54,10 +55,16 @@ impl Disk {
             noted_node(&key).zip(journal::decode(value.expose())).ok_or(DamagedRecord(key))
         });
         let notes = notes.collect::<Result<_, _>>()?;
+        let overwritten = Overwritten::load(&mut stored)?;
         let (records, key) = (records_of(stored), Record::Position.key());
         let place = records.get(&key).map_or(Some(Place::default()), |value| journal::decode(value.expose()));
         Ok((
-            Self { place: place.ok_or(DamagedRecord(key))?, records: Some(records), ..Self::default() },
+            Self {
+                place: place.ok_or(DamagedRecord(key))?,
+                records: Some(records),
+                overwritten,
+                ..Self::default()
+            },
             notes,
         ))
     }
@@ -148,6 +155,7 @@ impl Disk {
             batch.writes.iter().for_each(|(name, _)| self.preload.on_write(name));
             apply(records, batch.writes.iter().cloned());
         }
+        self.queued.writes.extend(self.overwritten.follow(&batch.writes));
         self.queued.writes.append(&mut batch.writes);
         self.queued.audit.append(&mut batch.audit);
         self.written += 1;
@@ -155,7 +163,9 @@ impl Disk {
     }
 
     /// Makes the disk hold just `copy`, in one commit with `batch`.
-    pub fn replace(&mut self, mut copy: Records, mut batch: Batch) -> u64 {
+    pub fn replace(&mut self, port: &Port, mut copy: Records, mut batch: Batch) -> u64 {
+        self.records.iter().for_each(|held| self.overwritten.keep(port.config.id, held, &copy));
+        self.review_overwritten(port);
         let (held, key) = (self.records.iter().flatten(), Record::Position.key());
         let position = copy.remove(&key);
         for (key, value) in held {
@@ -170,6 +180,12 @@ impl Disk {
         self.place = Place::default();
         self.preload.start_afresh();
         self.write(batch)
+    }
+
+    pub fn review_overwritten(&mut self, port: &Port) {
+        for (key, value) in self.overwritten.review(&port.config, port.time()) {
+            self.write_own(key, value);
+        }
     }
 
     pub fn written(&self) -> u64 {
@@ -267,7 +283,10 @@ fn records_of(stored: Vec<(RecordKey, Secret)>) -> Records {
 }
 
 fn is_own(key: &[u8]) -> bool {
-    matches!(journal::decode(key), Some(Record::Note(_) | Record::Recorded(_) | Record::Recovery(_)))
+    matches!(
+        journal::decode(key),
+        Some(Record::Note(_) | Record::Recorded(_) | Record::Recovery(_) | Record::Overwritten(..))
+    )
 }
 
 fn noted_node(key: &[u8]) -> Option<NodeId> {

@@ -140,7 +140,8 @@ impl Following {
                 self.unsynced.push_back((parts.disk.write(std::mem::take(&mut self.batch)), self.received));
             }
             (Order::Copied, Some(copy)) => {
-                let write = parts.disk.replace(std::mem::take(copy), std::mem::take(&mut self.batch));
+                let write =
+                    parts.disk.replace(&parts.port, std::mem::take(copy), std::mem::take(&mut self.batch));
                 self.unsynced.push_back((write, 0));
                 self.copy = None;
             }

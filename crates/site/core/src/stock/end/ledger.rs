@@ -2,7 +2,7 @@
 
 use super::End;
 use crate::stock::context::Context;
-use crate::stock::sync::ledger_sync::LedgerSync;
+use crate::stock::sync::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
 use crate::wire::LedgerMessage;
 
 impl End {
@@ -46,8 +46,20 @@ impl End {
             (Owners(keys), None) => {
                 keys.into_iter().for_each(|key| common.ledger.on_owner(env, shared.id, key))
             }
+            (Owners(keys), Some(_)) => {
+                keys.into_iter().for_each(|key| common.ledger.on_owner_returned(env, shared.id, key))
+            }
+            (Whose(ids), None) => ids
+                .into_iter()
+                .take(CLAIMS_PER_MESSAGE)
+                .for_each(|id| _ = common.ledger.tell_owner_again(shared.id, id)),
+            (Skipped(ranges), _) => {
+                if let Some(comparison) = &self.ledger_sync.comparison {
+                    comparison.on_skipped(env, &mut common.ledger, shared, &ranges);
+                }
+            }
             // These are for the other end.
-            (Dropped(_), None) | (Owners(_), Some(_)) => {}
+            (Dropped(_), None) | (Whose(_), Some(_)) => {}
         }
     }
 }

@@ -18,7 +18,9 @@ impl End {
                     self.ledger_sync.restoring.forward(id, takes_one_path)
                 }
             }
-            Found(ids) => leftovers::on_found(env, common, shared, &self.ledger_sync.restoring, ids),
+            Found(ids, end) => {
+                leftovers::on_found(env, common, shared, &self.ledger_sync.restoring, ids, end)
+            }
             Awaited(ids) => {
                 leftovers::on_awaited(env, common, &mut self.ledger_sync.restoring, shared.id, &ids)
             }

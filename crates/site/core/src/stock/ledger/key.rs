@@ -7,7 +7,7 @@ use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::wire::{Issued, Shares, StockId, Wrap};
 use crate::{
     AppName, AuditEntry, AuditEvent, CollectRequest, Count, Counted, KeyId, Micros, NodeId, Path, RetryToken,
-    Revoked, Secret, ShortFingerprint,
+    Revocations, Revoked, Secret, ShortFingerprint,
 };
 
 /// A token belongs to the holders that the pair's names had when it was first used.
@@ -70,7 +70,10 @@ impl StoredKey {
     }
 
     pub fn is_revoked(&self, env: &Env) -> bool {
-        let revocations = &env.config.revocations;
+        self.is_revoked_in(&env.config.revocations)
+    }
+
+    pub fn is_revoked_in(&self, revocations: &Revocations) -> bool {
         self.issued.as_ref().is_some_and(|key| revocations.since(&key.master, &key.slave, self.revoked))
     }
 }

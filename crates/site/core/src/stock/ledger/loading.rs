@@ -20,7 +20,12 @@ impl Ledger {
         stored: StoredKey,
         has_own_record: bool,
     ) {
-        if stock.is_for_guests() || stored.wrap.is_some() || stored.promise == Promise::Withdrawn {
+        let is_unowned = stored.stage.is_read() && stored.issued.is_none();
+        if stock.is_for_guests()
+            || stored.wrap.is_some()
+            || stored.promise == Promise::Withdrawn
+            || is_unowned
+        {
             self.unsettled.insert((stock, untagged));
         }
         if stock.is_for_guests() {
@@ -89,6 +94,7 @@ impl Ledger {
                 self.on_loaded_withdrawn(env, stock, untagged);
             }
             self.claim_pads(stock, untagged);
+            self.note_if_unowned(env, (stock, untagged));
         }
         self.review_deeds(env, None);
         self.follow_strays(env);

@@ -1,15 +1,31 @@
 //! Tells a destination whose its waiting keys are, so that a revocation erases them even if the source has forgotten.
 //! It must also know whose its [read](super::read) keys are, to see the slave move on.
+//!
+//! So must a source, to name them to a [moved](super::strays) slave's home. One that has lost that asks the destination.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use super::{HeldKey, Issued, Ledger};
 use crate::env::Env;
-use crate::wire::{KeyClaim, StockId};
+use crate::wire::{AFTER_0_4, KeyClaim, Place, StockId};
 use crate::{KeyId, Micros, SECOND};
 
 /// By then the source has heard that most keys are finished.
 const TOLD_AFTER: Micros = 2 * SECOND;
 /// Bounds what a lying peer can cost.
 const MAX_NAME_BYTES: usize = 1024;
+const ASKED_EVERY: Micros = 5 * SECOND;
+const ASKED_AT_ONCE: usize = 2048;
+
+/// A source's read keys that had no owner when they were last looked at.
+#[derive(Default)]
+pub(super) struct Unowned {
+    keys: BTreeSet<Place>,
+    /// How far this round of questions has got, and when the next begins.
+    asked_to: Option<Place>,
+    next_round: Micros,
+}
 
 impl Ledger {
     /// The key has just been issued.
@@ -59,6 +75,67 @@ impl Ledger {
         match held.has_own_record {
             true => self.unstored.push((stock, id.untagged())),
             false => self.pages.touch(stock, id.untagged()),
+        }
+    }
+
+    pub(super) fn note_if_unowned(&mut self, env: &Env, place @ (stock, untagged): Place) {
+        let is_unowned = |held: &HeldKey| held.stored.issued.is_none() && held.stored.stage.is_read();
+        if stock.peer_of(env.me()) == Some(stock.destination)
+            && self.get(stock, untagged).is_some_and(|held| is_unowned(held) && !held.is_pad)
+        {
+            self.unowned.keys.insert(place);
+        }
+    }
+
+    /// The keys to ask each destination about now. Only one that is whole has the tag key that checks the answer.
+    pub fn take_unowned(&mut self, env: &Env) -> BTreeMap<StockId, Vec<KeyId>> {
+        let (mut asked, Unowned { keys, asked_to, next_round }) =
+            (BTreeMap::<_, Vec<_>>::new(), &mut self.unowned);
+        if asked_to.is_none() && env.now < *next_round {
+            return asked;
+        }
+        let next = keys.range((asked_to.map_or(Unbounded, Excluded), Unbounded)).take(ASKED_AT_ONCE);
+        let next = Vec::from_iter(next.copied());
+        *asked_to = next.last().copied().filter(|_| next.len() == ASKED_AT_ONCE);
+        *next_round = if next.is_empty() { 0 } else { env.now + ASKED_EVERY };
+        for place @ (stock, untagged) in next {
+            match self
+                .get(stock, untagged)
+                .map(|held| (held.stored.issued.is_some(), held.stored.key.is_some()))
+            {
+                Some((false, true))
+                    if env.config.topology.allows(AFTER_0_4) && !env.is_retired(stock.destination) =>
+                {
+                    asked.entry(stock).or_default().push(untagged)
+                }
+                Some((false, _)) => {}
+                Some((true, _)) => {
+                    self.unowned.keys.remove(&place);
+                    self.on_owner_known(env);
+                }
+                None => _ = self.unowned.keys.remove(&place),
+            }
+        }
+        asked
+    }
+
+    /// At the source. A read key is in no quota, so nothing counts it.
+    pub fn on_owner_returned(&mut self, env: &mut Env, stock: StockId, claim: KeyClaim) {
+        let (untagged, is_short) =
+            (claim.id.untagged(), claim.master.len().max(claim.slave.len()) <= MAX_NAME_BYTES);
+        let account = self.accounts.entry(stock).or_default();
+        let Some(HeldKey { stored, .. }) = account.entries.get_mut(&untagged).map(Box::as_mut) else {
+            return;
+        };
+        let is_awaited = stored.issued.is_none() && stored.key.is_some() && stored.stage.is_read();
+        if is_awaited && is_short && stored.tag_key.confirms(&claim, claim.revoked) {
+            let KeyClaim { id, master, slave, revoked, .. } = claim;
+            (stored.issued, stored.revoked) = (Some(Issued { id, master, slave, retry: None }), revoked);
+            if stored.is_revoked(env) {
+                account.first_expiry = 0;
+            }
+            self.store_alone(env, stock, untagged);
+            self.on_owner_known(env);
         }
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Bound::{self, Excluded, Included};
 use std::ops::Range;
 
 use super::Ledger;
-use super::pages::{ids_of_page, page_of};
+use super::pages::{ids_of_page, page_of, serials_of_page};
 use crate::journal::{self, Record, Records};
 use crate::wire::StockId;
 use crate::{DamagedRecord, Grade, KeyId, MILLISECOND, Micros, NodeId, RecordKey, SECOND, Secret};
@@ -19,6 +19,14 @@ const STEP_SPACING: Micros = 3 * MILLISECOND;
 const LEFT_ALONE: Micros = SECOND;
 
 type Page = (StockId, u64);
+
+fn page_named(name: &RecordKey) -> Option<Page> {
+    match journal::decode(name)? {
+        Record::Key(stock, untagged) => Some((stock, page_of(untagged))),
+        Record::Page(stock, page) => Some((stock, page)),
+        _ => None,
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Preload {
@@ -38,13 +46,14 @@ impl Preload {
         kinds.map(|kind| vec![kind]..vec![kind + 1])
     }
 
+    /// Those that the keys in such a record lie among.
+    pub fn serials_of(name: &RecordKey) -> Option<(StockId, Range<u64>)> {
+        page_named(name).map(|(stock, page)| (stock, serials_of_page(page)))
+    }
+
     pub fn on_write(&mut self, name: &RecordKey) {
         let Some(building) = &mut self.building else { return };
-        let page = match journal::decode(name) {
-            Some(Record::Key(stock, untagged)) => (stock, page_of(untagged)),
-            Some(Record::Page(stock, page)) => (stock, page),
-            _ => return,
-        };
+        let Some(page) = page_named(name) else { return };
         if building.written[0].insert(page) {
             building.written[1].remove(&page);
         }

@@ -42,6 +42,7 @@ impl Ledger {
                 true => Presence::Unknown,
                 false => Presence::Held,
             },
+            None if self.is_on_offer(env, place) => Presence::Unknown,
             None if peer.is_none() => {
                 let may_come = !serials.is_leased()
                     || self.awaits_pads(place)

@@ -114,11 +114,8 @@ impl Ledger {
     }
 
     /// Takes what the other node knows of a key.
-    pub fn on_listed(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, listed: &Listed) {
+    pub fn on_listed(&mut self, env: &Env, stock: StockId, untagged: KeyId, listed: &Listed) {
         listed.read_under.iter().for_each(|token| _ = self.on_read_under(stock, untagged, *token));
-        if !listed.read_under.is_empty() {
-            self.on_read_key_listed(env, stock);
-        }
         if listed.is_delivered {
             self.on_sent_elsewhere(stock, untagged);
         }

@@ -3,40 +3,91 @@
 //! Any other absent key below the highest is finished. These were never issued, unless both ends have gone back to
 //! old disks. Then a stopped copy may still have [such keys](crate::stock::leftovers).
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use super::{Account, HeldKey, Ledger, Promise, StoredKey};
 use crate::encoding::encode_secret;
-use crate::env::Env;
-use crate::serials::Serials;
+use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::serials::{self, Serials};
 use crate::wire::{Place, StockId};
-use crate::{KeyId, NodeId, Secret};
+use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND, Secret};
 
-/// Each run that binds keys adds one.
-const RANGES_KEPT: usize = 16;
+/// Each run that binds keys adds one. Past the first number, those go whose keys would have expired by the clock.
+const RANGES_KEPT: RangeInclusive<usize> = 16..=1024;
+/// A copy that has been silent for so long is as good as cut off, and nothing could then tell of its keys.
+const OFFER_LASTS: Micros = 10 * SECOND;
 /// A copy sends no more of one stock at a time.
 pub(crate) const LEFTOVERS_AT_ONCE: usize = 512;
 const BYTES_AT_ONCE: usize = 64 << 10;
 
+/// The lowest of some keys, each as its record.
+pub(crate) struct Offer {
+    pub keys: Vec<(KeyId, Secret)>,
+    /// The serial after the highest of them all.
+    pub end: u64,
+}
+
+impl Offer {
+    pub(super) fn of<'a>(mut keys: impl DoubleEndedIterator<Item = (KeyId, &'a StoredKey)>) -> Option<Self> {
+        let (last, mut bytes) = (keys.next_back()?, 0);
+        let records = keys.chain([last]).map(|(untagged, stored)| (untagged, encode_secret(stored)));
+        let lowest = records.take(LEFTOVERS_AT_ONCE).take_while(|(_, record)| {
+            let has_room = bytes < BYTES_AT_ONCE;
+            bytes += record.len();
+            has_room
+        });
+        Some(Self { keys: lowest.collect(), end: last.0.serial() + 1 })
+    }
+}
+
+/// Whether a master may have this key of a loaded disk. One that the other end has sent again has no owner, but a record
+/// of its own.
+pub(super) fn may_be_issued(me: NodeId, stock: StockId, held: &HeldKey) -> bool {
+    held.stored.key.is_some() && (stock.source != me || held.stored.issued.is_some() || held.has_own_record)
+}
+
+fn parts_within(ranges: impl Iterator<Item = Range<u64>>, serials: &Range<u64>) -> Vec<Range<u64>> {
+    let parts = ranges.map(|it| it.start.max(serials.start)..it.end.min(serials.end));
+    parts.filter(|part| !part.is_empty()).collect()
+}
+
 impl Account {
     /// Everything above the highest counts too.
-    pub fn skipped(&self) -> impl Iterator<Item = Range<u64>> {
+    fn skipped(&self) -> impl Iterator<Item = Range<u64>> {
         self.skipped.iter().cloned().chain(std::iter::once(self.end()..u64::MAX))
+    }
+
+    pub fn skipped_within(&self, serials: &Range<u64>) -> Vec<Range<u64>> {
+        parts_within(self.skipped(), serials)
     }
 
     /// Call before the serials from the end up to this one are jumped over.
     pub(super) fn skip_to(&mut self, env: &mut Env, stock: StockId, serial: u64) {
-        let end = self.end();
-        if serial <= end {
+        self.skip(env, stock, self.end()..serial);
+    }
+
+    /// The other end has skipped these ranges, and this one is about to enter its `newer` serials.
+    pub fn skip_too(&mut self, env: &mut Env, stock: StockId, ranges: &[Range<u64>], newer: &Range<u64>) {
+        let ranges = ranges.iter().take(*RANGES_KEPT.end()).cloned();
+        for range in parts_within(ranges, &(newer.start.max(self.end())..newer.end)) {
+            self.skip(env, stock, range);
+        }
+    }
+
+    fn skip(&mut self, env: &mut Env, stock: StockId, serials: Range<u64>) {
+        if serials.is_empty() {
             return;
         }
-        match self.skipped.last_mut().filter(|last| last.end >= end) {
-            Some(last) => last.end = last.end.max(serial),
-            None => self.skipped.push(end..serial),
+        match self.skipped.last_mut().filter(|last| last.end >= serials.start) {
+            Some(last) => last.end = last.end.max(serials.end),
+            None => self.skipped.push(serials),
         }
-        if self.skipped.len() > RANGES_KEPT {
-            self.skipped.remove(0);
-        }
+        let lifetime_ms = self.terms.longest_since(0).saturating_mul(1000);
+        let bound_ms =
+            env.unix_ms.saturating_sub(lifetime_ms).saturating_sub(UNISSUED_LIFETIME / MILLISECOND);
+        let expired = self.skipped.partition_point(|it| it.end <= serials::clock_floor(bound_ms, true));
+        let kept = (self.skipped.len() - expired).clamp(*RANGES_KEPT.start(), *RANGES_KEPT.end());
+        self.skipped.drain(..self.skipped.len().saturating_sub(kept));
         self.store_marks(env, stock);
     }
 
@@ -62,25 +113,25 @@ impl Ledger {
         self.accounts.iter().filter_map(extent).collect()
     }
 
-    /// At a stopped copy: the lowest keys in these ranges that a master may have, each as its record.
-    pub fn leftovers(&self, me: NodeId, stock: StockId, ranges: &[Range<u64>]) -> Vec<(KeyId, Secret)> {
-        let Some(account) = self.find_account(stock) else { return Vec::new() };
-        // One that the other end has sent again has no owner, but a record of its own.
-        let may_be_issued =
-            |held: &HeldKey| stock.source != me || held.stored.issued.is_some() || held.has_own_record;
-        let mut bytes = 0;
-        ranges
-            .iter()
-            .flat_map(|range| account.in_range(range.clone()))
-            .filter(|(_, held)| held.stored.key.is_some() && may_be_issued(held))
-            .map(|(untagged, held)| (untagged, encode_secret(&held.stored)))
-            .take(LEFTOVERS_AT_ONCE)
-            .take_while(|(_, record)| {
-                let has_room = bytes < BYTES_AT_ONCE;
-                bytes += record.len();
-                has_room
-            })
-            .collect()
+    /// At a stopped copy: the keys in these ranges that a master may have.
+    pub fn leftovers(&self, me: NodeId, stock: StockId, ranges: &[Range<u64>]) -> Option<Offer> {
+        let account = self.find_account(stock)?;
+        let keys = ranges.iter().flat_map(|range| account.in_range(range.clone()));
+        Offer::of(
+            keys.filter(|(_, held)| may_be_issued(me, stock, held)).map(|(id, held)| (id, &held.stored)),
+        )
+    }
+
+    /// A copy of either end has keys among these serials, which come a batch at a time.
+    pub fn on_offered(&mut self, env: &Env, stock: StockId, serials: Range<u64>) {
+        self.account(stock).on_offer = (serials, env.now + OFFER_LASTS);
+    }
+
+    /// Whether the key may be in a batch that has yet to come.
+    pub fn is_on_offer(&self, env: &Env, place @ (stock, untagged): Place) -> bool {
+        let offer = self.find_account(stock).map(|account| &account.on_offer);
+        offer.is_some_and(|(serials, until)| env.now < *until && serials.contains(&untagged.serial()))
+            && self.is_skipped(place)
     }
 
     fn is_skipped(&self, (stock, untagged): Place) -> bool {
@@ -128,7 +179,11 @@ impl Ledger {
             self.to_compare.extend(unheard);
             return None;
         }
-        let is_finished = |&pad: &Place| self.get(pad.0, pad.1).is_none() && !self.is_skipped(pad);
+        // A pad that is ready, or another key's, shows that no reply had this one.
+        let is_finished = |&pad: &Place| match self.get(pad.0, pad.1) {
+            Some(held) => !held.may_be_issued() || self.wrapped_under(pad).is_some_and(|it| it != place.1),
+            None => !self.is_skipped(pad),
+        };
         Some(stored.is_revoked(env) || stored.promise == Promise::Withdrawn || pads.iter().any(is_finished))
     }
 }

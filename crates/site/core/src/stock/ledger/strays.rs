@@ -113,10 +113,10 @@ impl Ledger {
         self.strays.forget(env, |env, stray| earlier_stays(env, &stray.claim) != Some(stray.stays));
     }
 
-    /// A source that has lost a read key looks for strays until it knows again whose the key is.
-    pub(super) fn on_read_key_listed(&mut self, env: &Env, stock: StockId) {
-        if stock.source == env.me() && env.config.moves.count() > 0 {
-            self.strays.next_look.get_or_insert(env.now + NAMED_EVERY);
+    /// This source knows again whose a read key is.
+    pub(super) fn on_owner_known(&mut self, env: &Env) {
+        if env.config.moves.count() > 0 {
+            self.strays.next_look.get_or_insert(env.now);
         }
     }
 
@@ -143,12 +143,7 @@ impl Ledger {
             self.accounts.iter().filter(|(stock, _)| stock.source == env.me() && !stock.is_for_guests());
         for (&stock, account) in led {
             for HeldKey { stored: key, state, .. } in account.entries.values().map(Box::as_ref) {
-                let Some(Issued { id, master, slave, .. }) = &key.issued else {
-                    if key.stage.is_read() {
-                        self.strays.next_look = Some(env.now + NAMED_EVERY);
-                    }
-                    continue;
-                };
+                let Some(Issued { id, master, slave, .. }) = &key.issued else { continue };
                 let Some(history @ &History { home, .. }) = env.config.moves.of(slave) else { continue };
                 let may_be_read_away = key.stage.is_read()
                     && *state != State::Fresh

@@ -13,7 +13,7 @@ use std::ops::Range;
 use crate::env::Env;
 use crate::stock::ledger::{Ledger, MAX_PARTS, Sums};
 use crate::stock::shared::Shared;
-use crate::wire::{LedgerMessage, Listing, Sum};
+use crate::wire::{AFTER_0_4, LedgerMessage, Listing, Sum};
 use crate::{KeyId, MILLISECOND, Micros};
 
 /// A range with no more keys than this is listed.
@@ -110,6 +110,13 @@ impl Comparison {
         }
     }
 
+    /// This end has missed the bind that jumped over these.
+    pub fn on_skipped(&self, env: &mut Env, ledger: &mut Ledger, shared: &Shared, ranges: &[Range<u64>]) {
+        if self.newer.end != self.own_end {
+            ledger.account(shared.id).skip_too(env, shared.id, ranges, &self.newer);
+        }
+    }
+
     pub fn on_more(&mut self) {
         self.newer_in_flight = self.newer_in_flight.saturating_sub(1);
     }
@@ -140,6 +147,12 @@ impl Comparison {
     pub fn advance(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Vec<KeyId> {
         let window = IN_FLIGHT + (shared.channel.liveness.round_trip.get() / ROUND_TRIP_PER_MESSAGE) as usize;
         while !self.newer.is_empty() && self.newer.end == self.own_end && self.newer_in_flight < window {
+            if self.their_end == Some(self.newer.start) && env.config.topology.allows(AFTER_0_4) {
+                let skipped = ledger.account(shared.id).skipped_within(&self.newer);
+                if !skipped.is_empty() {
+                    shared.send(LedgerMessage::Skipped(skipped));
+                }
+            }
             let listing = ledger.list(env, shared.id, self.newer.clone());
             (self.newer.start, self.newer_in_flight) = (listing.serials.end, self.newer_in_flight + 1);
             shared.send(LedgerMessage::Newer(listing));
