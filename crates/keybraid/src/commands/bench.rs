@@ -22,7 +22,14 @@ pub struct Args {
     /// Give every site a second machine
     #[arg(long)]
     standbys: bool,
-    /// Load the overload cases by this capacity [default: what a closed loop reaches]
+    /// Give every call an Idempotency-Key
+    #[arg(long)]
+    idempotent: bool,
+    /// Give the hub's first machine this many cores, and its standby a quarter as many [default: 8]
+    #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u8).range(1..))]
+    hub_cores: Option<u8>,
+    /// Load the overload cases by this capacity [default: what a closed loop reaches], and offer it to the hub
+    /// [default: 3,000 for each of its cores]
     #[arg(long, value_name = "REKEYS_PER_S", value_parser = within(1.0, 1e7))]
     capacity: Option<f64>,
     /// Keep each drill's JSON report in this folder
@@ -36,6 +43,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         head_start_s: args.head_start,
         standbys: args.standbys,
         capacity: args.capacity,
+        hub_cores: args.hub_cores.map(usize::from),
+        idempotent: args.idempotent,
     };
     let bench = Bench::new(std::env::current_exe()?, changes, args.reports)?;
     println!("{}", Row::HEADER);

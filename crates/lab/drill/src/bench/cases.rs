@@ -27,6 +27,8 @@ pub(super) enum Workload {
     DoNothing(TwoPaths),
     /// Two sites joined by two paths, all on two cores, under a load that is set by their capacity.
     Overload(Pressure),
+    /// See [`hub`](super::hub). Each of its machines has cores of its own.
+    Hub,
 }
 
 #[derive(Clone, Copy)]
@@ -97,7 +99,7 @@ pub(super) const CAPACITY: Case = Case {
 };
 pub(super) const OVERLOAD_CORES: usize = 2;
 
-pub const CASES: [Case; 28] = [
+pub const CASES: [Case; 29] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -128,6 +130,7 @@ pub const CASES: [Case; 28] = [
     on_two_paths("idempotent", TWO_CLIENTS, &["--closed-loop", "--threads=2", "--idempotent"]),
     two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
     two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),
+    Case { workload: Workload::Hub, ..on_two_paths("hub", SMALL_KEYS, &["--idempotent"]) },
     overload("near-capacity", Pressure::NearCapacity),
     overload("overload", Pressure::Peak { kills: false }),
     overload("overload-kill", Pressure::Peak { kills: true }),

@@ -2,6 +2,7 @@
 
 mod cases;
 mod ceiling;
+mod hub;
 mod overload;
 mod row;
 
@@ -33,8 +34,12 @@ pub struct Changes {
     pub head_start_s: Option<f64>,
     /// Every site has a second machine.
     pub standbys: bool,
-    /// The rekeys a second that the overload cases take for capacity, in place of measuring it.
+    /// The rekeys a second that the overload cases take for capacity, in place of measuring it, and that the hub is offered.
     pub capacity: Option<f64>,
+    /// Those of the hub's first machine. Its standby has a quarter as many.
+    pub hub_cores: Option<usize>,
+    /// Every call has an `Idempotency-Key`.
+    pub idempotent: bool,
 }
 
 pub struct Bench {
@@ -71,7 +76,7 @@ impl Bench {
     }
 
     fn measure(&self, case: &Case, changes: &Changes, scratch: &TempDir) -> Result<Value> {
-        let Changes { duration_s, head_start_s, standbys, capacity } = *changes;
+        let Changes { duration_s, head_start_s, standbys, capacity, hub_cores, idempotent } = *changes;
         let (capacity, history) = (capacity.unwrap_or_default(), scratch.path().join("history.csv"));
         let mut drill = Command::new(&self.program);
         drill.arg("drill");
@@ -101,6 +106,16 @@ impl Bench {
                 drill.arg("--history").arg(&history).args(pressure.drill_options(duration_s));
                 together(&scenario, OVERLOAD_CORES)?
             }
+            Workload::Hub => {
+                let (cores, (open_files, _)) =
+                    (hub_cores.unwrap_or(hub::CORES), rlimit::Resource::NOFILE.get()?);
+                let rate = changes.capacity.unwrap_or(hub::REKEYS_PER_CORE_S * cores as f64);
+                let scenario = hub::scenario(hub::pairs_within(open_files), rate, duration_s);
+                let (own, rest) = self.set_aside(cores + cores.div_ceil(4));
+                let machines = [hub::HUB.into(), format!("{}.standby", hub::HUB)];
+                let pins = machines.iter().zip(own.chunks(cores)).map(|(machine, cores)| pin(machine, cores));
+                (save(&scenario, scratch)?, (pins.collect(), rest))
+            }
             Workload::DoNothing(load) => {
                 let (own, rest) = self.set_aside(CORES_PER_GROUP);
                 pin_thread(rest)?;
@@ -112,6 +127,7 @@ impl Bench {
 
         drill.arg(scenario).args(["--json", &format!("--duration={duration_s}")]);
         drill.args(case.options).args(pins).args(standbys.then_some("--standbys"));
+        drill.args(Some("--idempotent").filter(|it| idempotent && !case.options.contains(it)));
         drill.args(head_start_s.map(|head_start_s| format!("--head-start={head_start_s}")));
         if let Some(sync_ms) = case.sync_ms {
             drill.env("LD_PRELOAD", build_slow_sync(scratch, sync_ms)?);
@@ -129,10 +145,9 @@ impl Bench {
     /// Gives each group of machines `each` cores. Returns the drill's options for that, and the cores left.
     fn share_out(&self, groups: Chunks<String>, each: usize) -> (Vec<String>, &[usize]) {
         let (own, rest) = self.set_aside(groups.len() * each);
-        let pins = groups.zip(own.chunks(each)).flat_map(|(machines, cores)| {
-            let cores = cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-            machines.iter().map(move |machine| format!("--pin={machine}={cores}"))
-        });
+        let pins = groups
+            .zip(own.chunks(each))
+            .flat_map(|(machines, cores)| machines.iter().map(move |machine| pin(machine, cores)));
         (pins.collect(), rest)
     }
 
@@ -141,6 +156,10 @@ impl Bench {
         let has_room = self.cores.len() >= cores + CORES_PER_GROUP;
         self.cores.split_at(if has_room { cores } else { 0 })
     }
+}
+
+fn pin(machine: &str, cores: &[usize]) -> String {
+    format!("--pin={machine}={}", Vec::from_iter(cores.iter().map(usize::to_string)).join(","))
 }
 
 /// The names of the two sites' machines.

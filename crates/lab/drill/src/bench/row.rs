@@ -65,6 +65,10 @@ impl Row {
             (self.largest("restarts", "/served_after_s"), self.number("/generator/behind"));
         let remarks = [
             self.overload(),
+            (self.case == "hub").then(|| {
+                let us = 1e6 * self.number("/resources/node_cores/max") / self.rekeys_per_s();
+                format!("the busiest machine took {us:.0} µs for each rekey")
+            }),
             worst.map(|wait_ms| format!("worst wait after a fault {wait_ms:.0} ms")),
             restart.map(|after_s| format!("restarted nodes served within {after_s:.2} s")),
             (behind > 0.0).then(|| format!("the generator fell behind on {behind} rekeys")),
