@@ -99,6 +99,10 @@ impl State {
         Self { peers, book, wire, copies, registers, imports, exports, labels, shelves, lines, news }
     }
 
+    pub async fn change_storage_key(&self, new: &[u8]) -> anyhow::Result<()> {
+        self.book.change_storage_key(new).await.ok().context("crossings.db cannot be written")
+    }
+
     /// Each peer, with whether the last call to it failed.
     pub fn failing_peers(&self) -> BTreeMap<String, bool> {
         self.peers.iter().map(|(name, peer)| (name.clone(), peer.is_failing.load(Relaxed))).collect()

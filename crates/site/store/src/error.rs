@@ -22,6 +22,8 @@ pub enum StoreError {
     Format { path: PathBuf, found: i32, supported: i32 },
     #[error("{0} belongs to another node, or this node's storage secret has changed")]
     WrongIdentity(PathBuf),
+    #[error("{0} is in the middle of a change of storage key, and needs both the old one and the next")]
+    Changing(PathBuf),
     #[error("{path} is damaged ({cause}): move the data folder away, and the node will start empty")]
     Damaged { path: PathBuf, cause: String },
     #[error("cannot write {0}: the disk is full")]

@@ -73,7 +73,7 @@ pub struct Journal {
     /// The same file, opened for each sync that may be under way. The kernel reports a failure once to each, so of two
     /// syncs that shared one, the wrong one might hear of it.
     pub(crate) files: Vec<Arc<File>>,
-    name: &'static str,
+    pub(crate) name: &'static str,
     path: Arc<Path>,
     /// Everything after this is zero.
     used: u64,
@@ -155,6 +155,12 @@ impl Journal {
             self.zero(self.used, self.size)?;
         }
         Ok(self.unsynced())
+    }
+
+    /// Writes the older header again, while no commit is in flight.
+    pub fn renew_header(&mut self, sealer: &Sealer, synced: u64) -> Result<(), StoreError> {
+        self.write_header(sealer, synced)?;
+        self.sync()
     }
 
     /// The commits.

@@ -10,6 +10,7 @@ mod database;
 mod error;
 mod folder;
 mod journal;
+mod key_change;
 mod migrate;
 mod packs;
 mod reserve;
@@ -30,6 +31,7 @@ use audit::Stored;
 pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
 pub use error::StoreError;
 use folder::Folder;
+pub use key_change::KeyChanger;
 pub use migrate::FORMAT;
 pub use reserve::free_bytes;
 
@@ -45,7 +47,7 @@ pub struct Store {
 impl Store {
     /// Opens or creates the folder, recovers from any crash and returns all records.
     ///
-    /// `identity` is 32 or more secret bytes that are kept outside the folder for the node's life.
+    /// `identity` is 32 or more secret bytes that are kept outside the folder.
     pub fn open(dir: &Path, identity: &[u8], retention: Retention) -> Result<(Self, Records), StoreError> {
         Self::open_for(None, dir, identity, retention)
     }
@@ -68,12 +70,24 @@ impl Store {
         identity: &[u8],
         retention: Retention,
     ) -> Result<(Self, Records), StoreError> {
+        Self::open_amid_change(formats, node, dir, (identity, None), retention)
+    }
+
+    /// The same. `next` is an identity that a [change](KeyChanger) may have put some or all of it under.
+    pub fn open_amid_change(
+        formats: RangeInclusive<i32>,
+        node: Option<&Config>,
+        dir: &Path,
+        (identity, next): (&[u8], Option<&[u8]>),
+        retention: Retention,
+    ) -> Result<(Self, Records), StoreError> {
         let convert: migrate::Step =
             &|connection, packs, _| migrate::convert_records(connection, packs, dir, node);
         let mut steps = [migrate::STEPS, &[convert]].concat();
         let format = Self::format_of(dir).unwrap_or(0).clamp(*formats.start(), *formats.end());
         steps.resize((format - migrate::OLDEST_FORMAT) as usize, &|_, _, _| Ok(()));
-        let (folder, records) = Folder::open(dir, identity, retention, &steps)?;
+        let (folder, records) =
+            Folder::open(dir, &seal::Keys::candidates(identity, next)?, retention, &steps)?;
         let folder = Arc::new(folder);
         let shared = folder.clone();
         let fold = move || shared.keep_folding().unwrap_or_else(|error| tracing::error!("{error}"));

@@ -3,8 +3,12 @@
 //! Each has an AES-256-GCM key of its own, the HMAC of its random salt. So no nonce can repeat,
 //! however many texts are written and however often a disk is rolled back.
 
+use std::path::Path;
+use std::sync::Arc;
+
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
+use parking_lot::RwLock;
 use zeroize::Zeroizing;
 
 use crate::StoreError;
@@ -31,42 +35,103 @@ impl Context {
     }
 }
 
+/// What is derived from a storage key. While that [changes](crate::key_change), there are two.
 #[derive(Clone)]
-pub struct Sealer(hmac::Key);
+pub struct Keys {
+    current: hmac::Key,
+    /// It seals nothing, but still opens.
+    former: Option<hmac::Key>,
+}
 
-impl Sealer {
+impl Keys {
     pub fn new(identity: &[u8]) -> Result<Self, StoreError> {
         if identity.len() < MIN_IDENTITY_BYTES {
             return Err(StoreError::ShortIdentity(identity.len()));
         }
         let root = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, identity), b"keybraid store at rest");
-        Ok(Self(hmac::Key::new(hmac::HMAC_SHA256, root.as_ref())))
+        Ok(Self { current: hmac::Key::new(hmac::HMAC_SHA256, root.as_ref()), former: None })
     }
 
-    /// Names the identity without revealing anything that opens a text.
-    pub fn fingerprint(&self) -> hmac::Tag {
-        hmac::sign(&self.0, b"fingerprint")
+    /// Each way in which a folder may be sealed, if it is to go from `identity` to `next`. A new one takes the first.
+    pub fn candidates(identity: &[u8], next: Option<&[u8]>) -> Result<Vec<Self>, StoreError> {
+        let old = Self::new(identity)?;
+        let Some(new) = next.map(Self::new).transpose()? else { return Ok(vec![old]) };
+        let both = Self { former: Some(old.current.clone()), ..new.clone() };
+        Ok(vec![old, both, new])
+    }
+
+    /// `None` if that is the only key already.
+    pub fn changing_to(&self, identity: &[u8], dir: &Path) -> Result<Option<Self>, StoreError> {
+        let new = Self::new(identity)?;
+        match (new.fingerprints() == self.without_former().fingerprints(), &self.former) {
+            (true, former) => Ok(former.is_some().then(|| self.clone())),
+            (false, None) => Ok(Some(Self { former: Some(self.current.clone()), ..new })),
+            (false, Some(_)) => Err(StoreError::Changing(dir.into())),
+        }
+    }
+
+    pub fn without_former(&self) -> Self {
+        Self { former: None, ..self.clone() }
+    }
+
+    /// Names the keys without revealing anything that opens a text.
+    pub fn fingerprints(&self) -> Vec<u8> {
+        self.all().flat_map(|key| hmac::sign(key, b"fingerprint").as_ref().to_vec()).collect()
+    }
+
+    fn all(&self) -> impl Iterator<Item = &hmac::Key> {
+        [&self.current].into_iter().chain(&self.former)
+    }
+}
+
+/// Its clones share their keys.
+#[derive(Clone)]
+pub struct Sealer(Arc<RwLock<Keys>>);
+
+impl Sealer {
+    pub fn new(identity: &[u8]) -> Result<Self, StoreError> {
+        Keys::new(identity).map(Self::of)
+    }
+
+    pub fn of(keys: Keys) -> Self {
+        Self(Arc::new(RwLock::new(keys)))
+    }
+
+    pub fn keys(&self) -> Keys {
+        self.0.read().clone()
+    }
+
+    pub fn set(&self, keys: Keys) {
+        *self.0.write() = keys;
     }
 
     /// Vouches for a value that is stored in the clear.
     pub fn tag(&self, value: &impl serde::Serialize) -> [u8; TAG_BYTES] {
-        let text = postcard::to_extend(value, b"tag".to_vec()).expect("plain data serialises");
-        *hmac::sign(&self.0, &text).as_ref().first_chunk().expect("HMAC-SHA-256 gives 32 bytes")
+        tag_under(&self.0.read().current, value)
+    }
+
+    pub fn vouches(&self, tag: [u8; TAG_BYTES], value: &impl serde::Serialize) -> bool {
+        self.0.read().all().any(|key| tag_under(key, value) == tag)
     }
 
     pub fn text_key(&self, header: &[u8]) -> hmac::Tag {
-        hmac::sign(&self.0, header)
-    }
-
-    fn cipher(&self, header: &[u8]) -> LessSafeKey {
-        let key = UnboundKey::new(&AES_256_GCM, self.text_key(header).as_ref());
-        LessSafeKey::new(key.expect("an HMAC-SHA-256 tag is as long as an AES-256 key"))
+        hmac::sign(&self.0.read().current, header)
     }
 
     /// Serialises and encrypts in one buffer, so no plain copy is left.
     pub fn seal(&self, context: Context, value: &impl serde::Serialize) -> Vec<u8> {
         let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-        let length = length.expect("plain data serialises");
+        let write = |text: &mut [u8]| _ = postcard::to_slice(value, text).expect("the text was sized to fit");
+        self.seal_text(context, length.expect("plain data serialises"), write)
+    }
+
+    /// The same text, under the current key.
+    pub fn reseal(&self, context: Context, bytes: &[u8]) -> Option<Vec<u8>> {
+        let plain = self.open(context, bytes)?;
+        Some(self.seal_text(context, plain.len(), |text| text.copy_from_slice(&plain)))
+    }
+
+    fn seal_text(&self, context: Context, length: usize, write: impl FnOnce(&mut [u8])) -> Vec<u8> {
         let stated = u32::try_from(length).expect("a batch is under 4 GiB");
         let mut sealed = Vec::with_capacity(HEADER_BYTES + length + TAG_BYTES);
         sealed.extend(MAGIC);
@@ -74,9 +139,9 @@ impl Sealer {
         sealed.extend(rand::random::<[u8; SALT_BYTES]>());
         sealed.resize(HEADER_BYTES + length, 0);
         let (header, text) = sealed.split_at_mut(HEADER_BYTES);
-        postcard::to_slice(value, text).expect("the text was sized to fit");
+        write(text);
         let nonce = Nonce::assume_unique_for_key(NONCE);
-        let tag = self.cipher(header).seal_in_place_separate_tag(nonce, context.aad(), text);
+        let tag = cipher(&self.text_key(header)).seal_in_place_separate_tag(nonce, context.aad(), text);
         sealed.extend(tag.expect("the text is within AES-GCM's limit").as_ref());
         sealed
     }
@@ -86,10 +151,22 @@ impl Sealer {
         let (header, length, rest) = split_header(bytes)?;
         let (ciphertext, tag) = rest.get(..length.checked_add(TAG_BYTES)?)?.split_at(length);
         let mut text = Zeroizing::new(vec![0; length]);
-        let nonce = Nonce::assume_unique_for_key(NONCE);
-        self.cipher(header).open_separate_gather(nonce, context.aad(), ciphertext, tag, &mut text).ok()?;
-        Some(text)
+        let opens = |key| {
+            let (nonce, cipher) = (Nonce::assume_unique_for_key(NONCE), cipher(&hmac::sign(key, header)));
+            cipher.open_separate_gather(nonce, context.aad(), ciphertext, tag, &mut text).is_ok()
+        };
+        self.0.read().all().any(opens).then_some(text)
     }
+}
+
+fn cipher(text_key: &hmac::Tag) -> LessSafeKey {
+    let key = UnboundKey::new(&AES_256_GCM, text_key.as_ref());
+    LessSafeKey::new(key.expect("an HMAC-SHA-256 tag is as long as an AES-256 key"))
+}
+
+fn tag_under(key: &hmac::Key, value: &impl serde::Serialize) -> [u8; TAG_BYTES] {
+    let text = postcard::to_extend(value, b"tag".to_vec()).expect("plain data serialises");
+    *hmac::sign(key, &text).as_ref().first_chunk().expect("HMAC-SHA-256 gives 32 bytes")
 }
 
 /// The header, the length that it states, and all that follows it.

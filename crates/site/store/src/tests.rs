@@ -1,6 +1,8 @@
 //! Crashes, damage and erasure. A `Folder` without its thread folds only when told to, and
 //! dropping it is a crash.
 
+mod key_change;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
@@ -17,13 +19,17 @@ use crate::folder::{DATABASE, Folder, JOURNALS};
 use crate::journal::FIRST_COMMIT_AT;
 use crate::migrate::{STEPS, Step};
 use crate::reserve::RESERVE;
-use crate::seal::{self, Sealer};
+use crate::seal::{self, Keys, Sealer};
 use crate::{AuditQuery, AuditReader, Records, Retention, StoreError};
 
 const IDENTITY: &[u8] = &[7; 32];
 
+fn own_keys() -> [Keys; 1] {
+    [Keys::new(IDENTITY).unwrap()]
+}
+
 fn open(dir: &Path) -> Result<(Folder, Records), StoreError> {
-    Folder::open(dir, IDENTITY, Retention::default(), STEPS)
+    Folder::open(dir, &own_keys(), Retention::default(), STEPS)
 }
 
 fn put(folder: &Folder, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
@@ -441,7 +447,7 @@ fn a_migration_cut_short_by_a_crash_happens_exactly_once() {
     let (parent, mut workload) = (tempdir().unwrap(), Workload::new(7));
     let [dir, crashed] = ["data", "crashed"].map(|name| parent.path().join(name));
     fs::create_dir(&crashed).unwrap();
-    let open_with = |dir: &Path, steps: &[Step]| Folder::open(dir, IDENTITY, Retention::default(), steps);
+    let open_with = |dir: &Path, steps: &[Step]| Folder::open(dir, &own_keys(), Retention::default(), steps);
     let (folder, _) = open_with(&dir, &[]).unwrap();
     workload.commit(&folder, 300);
     drop(folder.fold().unwrap());
@@ -511,7 +517,7 @@ fn entries_go_only_when_the_wall_clock_and_the_running_time_agree() {
 #[test]
 fn a_migration_seals_only_the_rows_that_are_sound() {
     let dir = tempdir().unwrap();
-    let (folder, _) = Folder::open(dir.path(), IDENTITY, Retention::default(), &STEPS[..2]).unwrap();
+    let (folder, _) = Folder::open(dir.path(), &own_keys(), Retention::default(), &STEPS[..2]).unwrap();
     for kind in ["first", "second", "third"] {
         drop(folder.fold().unwrap());
         folder.record([Event::new(kind, "ann")]).unwrap();
@@ -529,7 +535,7 @@ fn a_migration_seals_only_the_rows_that_are_sound() {
 fn a_crash_is_a_gap_only_if_an_earlier_release_had_it() {
     for (steps, is_gap) in [(&STEPS[..2], true), (STEPS, false)] {
         let dir = tempdir().unwrap();
-        drop(Folder::open(dir.path(), IDENTITY, Retention::default(), steps).unwrap());
+        drop(Folder::open(dir.path(), &own_keys(), Retention::default(), steps).unwrap());
         let reader = AuditReader(open(dir.path()).unwrap().0.into());
         let mut verifier = crate::audit::Verifier::default();
         let blocks = reader.export(&Default::default()).unwrap().blocks;

@@ -80,6 +80,12 @@ impl Book {
         }
     }
 
+    /// Ends once no other storage key opens it.
+    pub async fn change_storage_key(&self, new: &[u8]) -> Result<(), Failure> {
+        self.sealing.change_to(new);
+        if self.has_file() { self.run(|_| Ok(())).await } else { Ok(()) }
+    }
+
     /// Counts those from now on.
     pub fn losses(&self) -> Losses {
         Losses { before: self.losses_so_far(), all: self.losses.clone() }
@@ -177,7 +183,9 @@ fn keep(
             ticked = Instant::now();
         }
         let waiting = first.into_iter().chain(jobs.try_iter().take(256));
-        commit(&mut database, &seal, waiting, has_ticked, losses)?.into_iter().for_each(|answer| answer());
+        let answers = commit(&mut database, &seal, waiting, has_ticked, losses)?;
+        sealing.rewrap(&database)?;
+        answers.into_iter().for_each(|answer| answer());
     }
 }
 

@@ -194,6 +194,35 @@ fn a_void_that_is_repeated_is_stored_once() {
     assert_eq!(table.duties(&table.queues().unwrap()[0], 0).unwrap(), [(last, Some(duty))]);
 }
 
+#[tokio::test]
+async fn a_change_of_storage_key_keeps_every_row_and_leaves_nothing_that_the_old_key_opens() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("crossings.db");
+    let rows = |sealing: Sealing| {
+        let (copy, ids) = (tempfile::tempdir().unwrap(), Change::Look(vec![ID]));
+        for name in ["crossings.db", "crossings.db-wal"] {
+            let _ = std::fs::copy(folder.path().join(name), copy.path().join(name));
+        }
+        let database = Connection::open(copy.path().join("crossings.db")).unwrap();
+        let seal = Table::prepare(&database, &sealing).unwrap();
+        apply(&Opened(database, seal), "alice", ids).unwrap().len()
+    };
+    let both = || Sealing::new(b"own", true).or_under(Some(b"next"));
+    let database = open(Connection::open(&path).unwrap(), "own", true);
+    apply(&database, "alice", put(entry(1))).unwrap();
+    let wrapped: Vec<u8> = database.0.query_row("SELECT wrapped FROM sealing", [], |row| row.get(0)).unwrap();
+    drop(database);
+    assert_eq!(rows(both()), 1);
+
+    let book = Book::new(folder.path(), both());
+    book.change_storage_key(b"next").await.unwrap();
+    assert_eq!([both(), Sealing::new(b"next", true), Sealing::new(b"own", true)].map(rows), [1, 1, 0]);
+    for file in std::fs::read_dir(folder.path()).unwrap() {
+        let bytes = std::fs::read(file.unwrap().path()).unwrap();
+        assert!(!bytes.windows(wrapped.len()).any(|part| part == wrapped));
+    }
+}
+
 /// W790. The forger makes it look as release 0.3.0 or 0.4.0 would have left it.
 #[test]
 fn after_finalise_no_row_is_believed_without_the_storage_key() {

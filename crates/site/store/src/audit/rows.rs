@@ -71,7 +71,10 @@ impl Row {
 
     pub fn seal(&self, connection: &Connection, sealer: &Sealer, trail: Uuid) -> rusqlite::Result<()> {
         let seal = (clamp(self.first), clamp(self.end), clamp(self.stored_ms), sealer.tag(&(trail, self)));
-        connection.prepare_cached("INSERT INTO audit_seals VALUES (?, ?, ?, ?)")?.execute(seal).map(drop)
+        connection
+            .prepare_cached("INSERT OR REPLACE INTO audit_seals VALUES (?, ?, ?, ?)")?
+            .execute(seal)
+            .map(drop)
     }
 
     /// The entries in postcard form, if `body` is this row's.
@@ -130,7 +133,9 @@ impl Rows<'_> {
         let mut found = select.query([clamp(seek)])?;
         while let Some(columns) = found.next()? {
             let tag = columns.get::<_, [u8; TAG_BYTES]>(8).ok();
-            let is_next = |row: &Row| row.end > *next && tag == Some(self.sealer.tag(&(self.head.id, row)));
+            let is_next = |row: &Row| {
+                row.end > *next && tag.is_some_and(|tag| self.sealer.vouches(tag, &(self.head.id, row)))
+            };
             let Some(row) = Row::parse(columns).ok().filter(is_next) else { continue };
             let lost = std::mem::replace(next, row.first)..row.first;
             if !lost.is_empty() && visit(Piece::Damage(lost))?.is_break() {

@@ -1,5 +1,6 @@
 //! The SQLite database, which holds what has outlived the journal.
 
+mod reseal;
 mod rewrite;
 
 use std::fs::{File, OpenOptions};
@@ -16,7 +17,7 @@ use crate::error::{Failure, is_bad_page};
 use crate::journal::Commit;
 use crate::migrate::{OLDEST_FORMAT, SEALED_FORMAT, Step, latest_format};
 use crate::packs::{self, Packs};
-use crate::seal::{Context, Sealer};
+use crate::seal::{Context, Keys, Sealer};
 use crate::{Records, StoreError};
 
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"KBst");
@@ -54,7 +55,7 @@ fn read_state(connection: &Connection, sealer: &Sealer, path: &Path) -> Result<(
     let lacking: &[u8] = &[0; 3];
     let summary = sealer.open(Context::Summary, &sealed);
     let summary = summary.and_then(|text| postcard::from_bytes(&[&text, lacking].concat()).ok());
-    let summary: Summary = summary.ok_or_else(|| match identity == sealer.fingerprint().as_ref() {
+    let summary: Summary = summary.ok_or_else(|| match identity == sealer.keys().fingerprints() {
         true => StoreError::damaged(path, "its summary fails authentication"),
         false => StoreError::WrongIdentity(path.into()),
     })?;
@@ -111,13 +112,20 @@ impl Database {
                 table::SCHEMA,
                 rows::SCHEMA
             ))?;
-            connection.execute("INSERT INTO summary VALUES (?, ?)", (sealer.fingerprint().as_ref(), summary))
+            connection.execute("INSERT INTO summary VALUES (?, ?)", (sealer.keys().fingerprints(), summary))
         };
         Connection::open(draft).and_then(build).map_err(StoreError::sqlite(draft))?;
         file.sync_all().map_err(StoreError::io("sync", draft))
     }
 
-    pub fn open(path: &Path, sealer: Sealer, retention: Retention, latest: i32) -> Result<Self, StoreError> {
+    /// Gives `sealer` whichever of the `candidates` the file is under.
+    pub fn open(
+        path: &Path,
+        sealer: Sealer,
+        candidates: &[Keys],
+        retention: Retention,
+        latest: i32,
+    ) -> Result<Self, StoreError> {
         // A transaction ends when this file is emptied. If the last process was killed before syncing
         // that, a power cut could undo a fold whose journal we are about to wipe.
         let rollback = path.with_extension("db-journal");
@@ -139,6 +147,15 @@ impl Database {
         }
         connection.execute_batch(SETTINGS).map_err(&failed)?;
 
+        let needed: Vec<u8> =
+            connection.query_row("SELECT identity FROM summary", [], |row| row.get(0)).map_err(&failed)?;
+        match candidates.iter().find(|keys| keys.fingerprints() == needed) {
+            Some(keys) => sealer.set(keys.clone()),
+            None if needed.len() == 2 * sealer.keys().fingerprints().len() => {
+                return Err(StoreError::Changing(path.into()));
+            }
+            None => {}
+        }
         let (summary, packs) = read_state(&connection, &sealer, path)?;
         Ok(Self {
             last_loss: Default::default(),
@@ -260,11 +277,18 @@ impl Database {
 
     /// Returns whether it dropped any of the trail.
     fn transact(&mut self, work: &Work) -> Result<bool, StoreError> {
-        let outcome = match self.try_to_transact(work) {
+        self.past_bad_pages(|this| this.try_to_transact(work))
+    }
+
+    fn past_bad_pages<T>(
+        &mut self,
+        transact: impl Fn(&mut Self) -> Result<T, Failure>,
+    ) -> Result<T, StoreError> {
+        let outcome = match transact(self) {
             Err(Failure::Sqlite(error)) if is_bad_page(&error) && self.format >= SEALED_FORMAT => {
                 self.reload()?;
                 self.rewrite()?;
-                self.try_to_transact(work)
+                transact(self)
             }
             outcome => outcome,
         };
