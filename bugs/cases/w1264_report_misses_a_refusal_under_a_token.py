@@ -12,7 +12,7 @@ from bugs.rig.gateways import joined
 LIFETIME_S = 10
 
 
-@bug("W1264", "open", "got no keys, and the report counts", seconds=60)
+@bug("W1264", "fixed", seconds=60)
 def for_a_foreign_slave(control: bool) -> Faults:
     with joined() as (ours, theirs):
         ours.set_limits(*ours.nodes, key_lifetime_s=LIFETIME_S)

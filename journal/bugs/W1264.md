@@ -1,7 +1,5 @@
 # W1264: `report` can miscount keys at a takeover, a move or a gateway's refusal
 
-**Known issue.** Three miscounts are left. A takeover loses the counts of the commits under way. A slave that asks again after its move or a lost disk can be `collected` twice. A foreign slave's key whose call was refused under a token is never `unseen`, so it counts as one that its master got. No key is affected. Only the last has a test.
-
 **How it showed.** For a foreign slave, `report` counts a key again if its master repeats an answered call at the site's other machine, or after a restart. For a foreign master, it can count a key whose import or collection was then refused. It misses the keys that a refused call took, if the retry gets them only after its master has moved.
 
 **Found by** the model that fixed [W1210](W1210.md), by reading.
@@ -12,7 +10,19 @@
 
 **Fix.** [One rule](../decisions/counting-keys.md): the node counts each ID once, as its issue or its first collection is committed, and counts apart the keys that end unseen. Nothing is counted at an answer, so no retry can add any, wherever it comes.
 
-**Cost.** `keys` now includes those that refused calls took, and `keys` less `unseen` is what masters got. A foreign slave's key is `collected` once the gateway has it. If a call for one is refused under a token and never retried, its keys do not count as `unseen`.
+Three miscounts outlasted that rule.
+
+| Miscount | Fix |
+|---|---|
+| A machine that lost its node to a cut or a pause dropped the counts of its commits under way, although its successor had some | It keeps them until the successor says which message it last obeyed, and counts those up to there |
+| A key that was sent again, to an empty disk or a new home, came as one that no slave had had | It comes with that word |
+| The core never heard of a gateway's refusal, so under a token the key was never `unseen`. Nor was a foreign slave's key that the core itself refused. | The key stores whether any call for it was refused or served, and counts as it ends |
+
+**What lost.** Letting the standby count: it cannot know which commits the other has counted. A view's base, in place of the new message: positions do not rise with each commit.
+
+**Limits.** The history is kept by each machine, outside the commits, so a count is still lost or doubled where the only word of it goes with a process or a disk. `docs/history.md` lists those.
+
+**Cost.** `keys` now includes those that refused calls took, and `keys` less `unseen` is what masters got. A foreign slave's key is `collected` once the gateway has it.
 Until `finalise`, a foreign slave's keys are counted as in release 0.4.0, since the site's other machine may run that ([W1342](W1342.md)).
 
-**Tests.** `bugs/cases/w1264_report_misses_a_refusal_under_a_token.py` is expected to fail. The fix has `crates/keybraid/tests/processes/gateway/counts.rs`, and `crates/lab/sim/tests/scripted/counts.rs`. A foreign master's refused import and a retry after a move have no test of their own.
+**Tests.** `bugs/cases/w1264_report_misses_a_refusal_under_a_token.py`, `crates/keybraid/tests/processes/gateway/counts.rs`, and `crates/lab/sim/tests/scripted/counts.rs`. A foreign master's refused import and a retry after a move have no test of their own.

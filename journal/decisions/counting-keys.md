@@ -14,4 +14,4 @@ The list of uncounted keys is gone, with the fence's part in it and the tests fo
 | Count `expired` keys in place of `unseen` | It does not say what masters got, and misses a gateway's refusals |
 | Keep the whole old count until `finalise` | It keeps every special case. Only a foreign slave's keys were counted by one machine for the other, so only those keep it. |
 
-**What is left.** A takeover loses the counts of the commits under way. A new home or an empty disk may not know that a reply was sent, and counts that collection again. A refusal by a peer is known only outside the core, so `unseen` has it only for calls with no token.
+**Later.** That left a takeover's commits under way, a key that is sent again, and a gateway's refusal under a token. [W1264](../bugs/W1264.md) has their fixes. The third is the first option above after all: under a token the key outlasts the call by a minute, so the word can be stored.

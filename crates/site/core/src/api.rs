@@ -127,6 +127,19 @@ pub enum Progress {
     Unknown,
     /// Like `Read`, for a call that had this token.
     ReadUnder(RetryToken),
+    /// Its slave is foreign, so the call goes on after the core has answered it. It is reported only after `finalise`.
+    Abroad(Export),
+}
+
+/// How a master's call for a foreign slave has ended. It matters only to the history, and a later variant outranks an earlier.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Export {
+    /// As [`Progress::Unsent`]. The call had no token and may have got other keys, so its caller does the counting.
+    #[default]
+    Dropped,
+    /// These two are of a call with a token.
+    Refused,
+    Served,
 }
 
 /// An orderly close is reported, stored and passed on as a reading under one of two tokens that no call has.
@@ -151,6 +164,8 @@ pub struct Count {
     /// The master and the slave.
     pub names: [AppName; 2],
     pub of: Counted,
+    /// The commit that stores it. Once its run has ended, those that were outstanding are numbered from 0.
+    pub(crate) commit: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,8 +1,10 @@
 //! What the nodes count for `report`.
 
 use keybraid_core::{MILLISECOND, SECOND, Side};
-use keybraid_sim::world::{Delivery, Fault, Which};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
 
+use crate::moves::relocate;
 use crate::net::*;
 
 /// W1321.
@@ -60,5 +62,68 @@ fn a_key_whose_call_is_refused_counts_as_unseen_unless_a_retry_gets_it() {
         net.wait(100 * SECOND);
         let counts = (net.world().given, net.world().unseen);
         assert_eq!(counts, ([1, is_retried.into()], (!is_retried).into()), "{retry:?}");
+    }
+}
+
+/// W1264. The active machine is cut off or paused at each point of a commit, and every call is retried under its token.
+#[test]
+fn a_takeover_counts_each_key_once() {
+    for (node, strike) in
+        [A, B].into_iter().flat_map(|it| [(it, Fault::Cut(it, Cut::Everyone)), (it, Fault::Pause(it))])
+    {
+        let (mut net, plain) = (Net::warm(), Pair::a_to_b());
+        net.world().add_standby(node);
+        net.rekey_for(2 * SECOND, &plain);
+        for side in [Side::First, Side::Second] {
+            net.begin(Fault::SlowDisk { node, sync_time: 10 * MILLISECOND }.at(Which::Side(side)));
+        }
+        net.wait(3 * SECOND);
+        net.world().given = [0, 0];
+        for round in 0..16 {
+            let pair = Pair::a_to_b().with(|it| it.retry = Some([round; 16]));
+            let early = (node == B).then(|| net.ask(&pair).unwrap());
+            let call = match &early {
+                Some(keys) => net.world().call(B, pair.collection(keys), Delivery::Whole),
+                None => net.begin_asking(&pair),
+            };
+            net.wait(u64::from(round) * MILLISECOND);
+            let fault = net.begin(strike.clone().at(Which::Active));
+            net.wait(2 * SECOND);
+            net.end(fault);
+            net.wait(3 * SECOND);
+            match &early {
+                Some(keys) if matches!(net.finish_collecting(&pair, keys, call), Some(Ok(_))) => {}
+                Some(keys) => _ = net.collect_within(5 * SECOND, &pair, keys),
+                None => {
+                    net.finish_asking(&pair, call);
+                    net.rekey(&pair);
+                }
+            }
+            net.wait(SECOND);
+            assert_eq!(net.world().given, [u64::from(round) + 1; 2], "{strike:?} after {round} ms");
+        }
+    }
+}
+
+/// W1264.
+#[test]
+fn a_slave_that_asks_again_after_a_move_or_a_lost_disk_is_counted_once() {
+    for moves in [false, true] {
+        let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+        net.world().given = [0, 0];
+        let keys = net.ask(&pair).unwrap();
+        net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().unwrap();
+        net.wait(10 * MILLISECOND);
+        if moves {
+            relocate(&mut net, &mut mover, &pair.request.slave, B, R1);
+            pair.request.slave_node = R1;
+        } else {
+            // The source hears of it by then. An earlier loss takes the first count with the disk.
+            net.wait(2 * SECOND);
+            net.restart(&[B], DiskFate::Empty);
+        }
+        assert!(net.collect_within(15 * SECOND, &pair, &keys).possible_repeat);
+        net.wait(SECOND);
+        assert_eq!(net.world().given, [1, 1], "moves: {moves}");
     }
 }

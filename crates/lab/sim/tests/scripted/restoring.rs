@@ -29,7 +29,12 @@ fn a_restore_that_cannot_be_read_is_asked_for_again() {
         KeySpans { id: keys.keys[0].0.untagged(), spans: vec![arrived], single_path: false, paths: None };
     let unreadable =
         Binding { secret: !last.secret, hidden_tag_key: [0; 16], keys: vec![key], mixing: Mixing::Mixed };
-    lie(&mut net, (A, B), last, vec![Message::Restoring(RestoringMessage::Restore(unreadable, Vec::new()))]);
+    lie(
+        &mut net,
+        (A, B),
+        last,
+        vec![Message::Restoring(RestoringMessage::Restore(unreadable, Vec::new(), false))],
+    );
     net.collect_within(2 * SECOND, &pair, &keys);
 }
 

@@ -44,6 +44,8 @@ pub(crate) enum ToPartner {
     Recovery(Box<RecoveryMessage>),
     /// Between the active machine and a standby, it names the standby's connection to a stopped copy, if it is for that.
     Leftovers(Option<u64>, Leftovers),
+    /// From the active machine to one that waits: the nonce and number of the last `Lead` that it had obeyed.
+    Followed(u64, u64),
 }
 
 /// Each answers the one before.

@@ -8,6 +8,7 @@
 mod api;
 mod calls;
 mod company;
+mod counts;
 mod custody;
 mod election;
 mod health;
@@ -96,6 +97,7 @@ impl Machine {
             incarnations: 0,
             hurries_until: 0,
             unissued: Vec::new(),
+            counts: Default::default(),
         };
         let mut waiting = Waiting::new(&mut parts, false);
         waiting.seeking = Seeking::at_start();

@@ -45,6 +45,7 @@ pub(super) struct Parts {
     pub hurries_until: Micros,
     /// What the partner's last run left. It is in one process's memory only, so only one run can issue it.
     pub unissued: Unissued,
+    pub counts: super::counts::Counts,
 }
 
 impl Parts {

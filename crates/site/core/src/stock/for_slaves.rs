@@ -169,6 +169,9 @@ impl Stocks {
 
     /// How far a reply has got, whichever run made it.
     pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
+        if let Progress::Abroad(export) = progress {
+            return self.common.ledger.on_exported(env, ids, export);
+        }
         self.common.seeker.on_replied(env, &self.common.ledger, ids, progress);
         self.common.ledger.on_replied(env, ids, progress);
     }

@@ -8,7 +8,8 @@ use crate::{KeyId, RetryToken};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RestoringMessage {
     /// Keys that the receiver had lost, whose bytes have been shipped again, and the tokens that they were read under.
-    Restore(Binding, Vec<RetryToken>),
+    /// It also says whether their slave may have been sent them.
+    Restore(Binding, Vec<RetryToken>, bool),
     /// Asks for a lost key ahead of the rest, and says whether a slave that waits for it would take it over one path.
     Wanted(KeyId, bool),
     /// A stopped copy of the sender has these keys, and more below this serial. The sender has never had them.

@@ -14,6 +14,8 @@ pub struct Receipt {
     /// No machine of release 0.4.0 can be left. One takes each token that it is told of for a call's.
     is_finalised: bool,
     written: bool,
+    /// What is reported if it is not.
+    pub if_dropped: Progress,
 }
 
 impl Receipt {
@@ -25,7 +27,15 @@ impl Receipt {
         report: impl Fn(Input) + Send + 'static,
     ) -> Self {
         let ids = served.keys.iter().map(|(id, _)| *id).collect();
-        Self { ids, report: Box::new(report), is_for_slave, retry, is_finalised, written: false }
+        Self {
+            ids,
+            report: Box::new(report),
+            is_for_slave,
+            retry,
+            is_finalised,
+            written: false,
+            if_dropped: Progress::Unsent,
+        }
     }
 
     pub fn written(&mut self) {
@@ -58,7 +68,7 @@ impl Receipt {
 impl Drop for Receipt {
     fn drop(&mut self) {
         if !self.written {
-            self.end(Progress::Unsent);
+            self.end(self.if_dropped);
         }
     }
 }

@@ -76,7 +76,7 @@ enum Outcome {
 
 impl Notes {
     /// By the machine that runs the node, so that a call that is sent to both counts once.
-    pub fn note_count(&self, Count { names, of }: Count) {
+    pub fn note_count(&self, Count { names, of, .. }: Count) {
         self.waiting().add(Note { at: unix_ms(), names, is_slave: false, outcome: Outcome::Counted(of) });
     }
 
@@ -140,9 +140,8 @@ impl Notes {
         for Note { at, names, is_slave, outcome } in notes {
             let describe = || describe(config, &moves, &names);
             match outcome {
-                Outcome::Counted(of)
-                    if (!is_finalised || of == Counted::Unseen)
-                        && config.directory.find(&names[1]).is_some_and(|it| it.is_foreign) => {}
+                Outcome::Counted(_)
+                    if !is_finalised && config.directory.find(&names[1]).is_some_and(|it| it.is_foreign) => {}
                 Outcome::Unexported if !is_finalised => {}
                 Outcome::Exported { bits } => [false, true]
                     .into_iter()

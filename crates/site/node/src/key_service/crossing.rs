@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_config::Loaded;
-use keybraid_core::{KeyId, Refusal};
+use keybraid_core::{Export, Input, KeyId, Progress, Refusal};
 use keybraid_gateway::messages::{MIN_KEY_BYTES, to_pass_on};
 use keybraid_gateway::{Failure, Gateway, Host, Order, Pair, Token};
 use tokio::time::{Instant, timeout_at};
@@ -89,9 +89,23 @@ impl KeyService {
             // Otherwise a refusal would erase the keys, and the retry would begin again with others.
             receipt.iter_mut().filter(|_| retry.is_some()).for_each(Receipt::written);
             let mut receipt = receipt.take();
-            let count = served.keys.len();
+            let (own_ids, is_finalised) =
+                (Vec::from_iter(served.keys.iter().map(|(id, _)| *id)), self.is_finalised());
+            receipt
+                .iter_mut()
+                .filter(|_| is_finalised)
+                .for_each(|it| it.if_dropped = Progress::Abroad(Export::Dropped));
+            let report = |export| {
+                if retry.is_some() && is_finalised {
+                    self.engine
+                        .input(Input::Replied { ids: own_ids.clone(), progress: Progress::Abroad(export) });
+                }
+            };
             let reject = |failure| {
-                self.engine.history.note_unexported(&asker.pair, if retry.is_some() { 0 } else { count });
+                self.engine
+                    .history
+                    .note_unexported(&asker.pair, if retry.is_some() { 0 } else { own_ids.len() });
+                report(Export::Refused);
                 reject(failure)
             };
             // The core may have served the call on later terms, and no ready key is good for those.
@@ -99,8 +113,8 @@ impl KeyService {
                 return Err(reject(UNSURE));
             }
             let keep_s = route.key_lifetime_s.try_into().unwrap_or(u32::MAX);
-            let ids = served.keys.iter().map(|(id, _)| *id).collect();
-            let (service, reading) = (self.clone(), Self::reading_abroad(&route.pair, ids, retry.is_some()));
+            let (service, reading) =
+                (self.clone(), Self::reading_abroad(&route.pair, own_ids.clone(), retry.is_some()));
             let order = Order {
                 keys: served.keys.into_iter().map(|(id, key)| (id.0, key)).collect(),
                 token: retry.map(|digest| Token { digest, keep_s }),
@@ -114,6 +128,7 @@ impl KeyService {
             };
             let keys = gateway.export(&route, order).await.map_err(reject)?;
             served.keys = keys.into_iter().map(|(id, key)| (KeyId(id), key)).collect();
+            report(Export::Served);
             if !self.is_finalised() {
                 self.engine.history.note_exported(&asker.pair, &served, retry.is_some());
             }

@@ -22,7 +22,7 @@ fn after(fault: Fault) -> (u64, usize, usize) {
     for message in net.sent[since..].iter().flat_map(|sent| sent.packet.messages()) {
         match message {
             Message::Binding(BindingMessage::Renumber(moves)) => renumbered += moves.len(),
-            Message::Restoring(RestoringMessage::Restore(binding, _)) => restored += binding.keys.len(),
+            Message::Restoring(RestoringMessage::Restore(binding, ..)) => restored += binding.keys.len(),
             _ => {}
         }
     }

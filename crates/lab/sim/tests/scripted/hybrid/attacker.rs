@@ -111,7 +111,7 @@ fn waybill(sent: &Sent) -> Option<&Waybill> {
 fn bindings(sent: &Sent) -> impl Iterator<Item = &Binding> {
     sent.packet.messages().iter().filter_map(|message| match message {
         Message::Binding(BindingMessage::Bind(binding))
-        | Message::Restoring(RestoringMessage::Restore(binding, _)) => Some(binding),
+        | Message::Restoring(RestoringMessage::Restore(binding, ..)) => Some(binding),
         _ => None,
     })
 }

@@ -51,6 +51,8 @@ struct Commit {
     /// [`u64::MAX`] while it is [held](Held).
     write: u64,
     mark: Mark,
+    /// Unlike `mark`, it outlasts its session.
+    sent: Option<crate::machine::counts::Sent>,
     position: Position,
     /// The last that was drawn before it.
     ticket: Ticket,
@@ -262,6 +264,10 @@ impl Active {
     }
 
     pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) {
+        if parts.port.config.topology.allows(crate::wire::AFTER_0_4) {
+            let (nonce, number) = parts.counts.followed;
+            parts.port.tell_partner(Some(line), &ToPartner::Followed(nonce, number));
+        }
         let now = parts.port.time();
         let is_deaf = |(session, until)| session == candidate.session && now < until;
         if self.standby.as_ref().is_some_and(|standby| standby.session == candidate.session)
@@ -461,9 +467,13 @@ impl Active {
         let (batch, counts, unissued, ledger) = node.stop(self.is_in_step(parts));
         parts.disk.preload.discard(ledger);
         self.write(parts, batch);
-        // A partner that has taken over unheard lacks the last commits, and counts those keys itself.
-        if self.is_alone() || self.standby.is_some() {
-            parts.port.out.extend(counts.into_iter().map(|count| Action::Node(Output::Count(count))));
+        let sent = Vec::from_iter(self.commits.iter_mut().map(|commit| commit.sent));
+        parts.counts.doubt(
+            counts.into_iter().map(|count| (sent.get(count.commit as usize).copied().flatten(), count)),
+        );
+        // A partner that has taken over unheard may lack the last commits.
+        if self.is_alone() || self.standby.is_some() && parts.is_active(parts.port.run) {
+            parts.counts.settle(&mut parts.port, None);
         }
         // An heir that lacks it may give its keys to other pairs. Only what has left the node stays true without it.
         if let Some(Held { mut batch, .. }) = self.held.take() {
@@ -799,8 +809,18 @@ impl Active {
         let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
         let position = place.unwrap_or(parts.disk.place).position;
         let began = parts.port.time();
-        let commit =
-            Commit { write, mark, position, ticket, began, stored_here: None, stored_there: None, entries };
+        let sent = self.standby.as_ref().map(|standby| (standby.nonce, mark));
+        let commit = Commit {
+            write,
+            mark,
+            sent,
+            position,
+            ticket,
+            began,
+            stored_here: None,
+            stored_there: None,
+            entries,
+        };
         self.commits.begin(began, commit);
     }
 

@@ -126,6 +126,7 @@ impl Following {
             .filter_map(|order| decode(order.expose()))
             .for_each(|order| self.obey(parts, order));
         self.received = lead.number;
+        parts.counts.followed = (self.nonce, self.received);
         true
     }
 

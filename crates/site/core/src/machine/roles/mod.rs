@@ -125,6 +125,7 @@ impl Machine {
     fn lead(&mut self, offer: Option<Offer>, is_heir: bool, has_word: bool) {
         let mut active = Active::new(&mut self.parts, is_heir);
         active.has_word = has_word;
+        self.parts.counts.settle(&mut self.parts.port, None);
         self.parts.port.absences += u64::from(has_word);
         self.takeovers += u64::from(offer.is_none_or(|offer| offer.candidate.gives_way));
         if let Some(Offer { line, candidate, .. }) = offer {
@@ -200,6 +201,9 @@ impl Machine {
             (ToPartner::View(message), _) => return self.on_view_message(from, *message),
             (ToPartner::Disk(position), _) => return self.on_partners_disk(line, position),
             (ToPartner::Leftovers(via, message), _) => return self.on_leftovers(line, via, message),
+            (ToPartner::Followed(nonce, number), _) => {
+                return parts.counts.settle(&mut parts.port, Some((nonce, number)));
+            }
             (ToPartner::Outdone, State::Waiting(waiting)) => return waiting.on_outdone(&parts.port),
             (message, _) => message,
         };

@@ -414,7 +414,7 @@ impl Seeker {
             *arrived = Some(history.earlier.len());
             self.searches.get_mut(&claim.slave).into_iter().for_each(|searches| _ = searches.remove(claim));
             key.single_path |= visit.single_path;
-            key.stage.catch_up(&Stage::of(false, false, visit.read_under));
+            key.stage.catch_up(&Stage::of(visit.is_sent, false, visit.read_under));
             let (single_path, read_under) = (key.single_path, key.stage.tokens().to_vec());
             self.visits.merge(env, claim, &Visit { single_path, read_under, ..Visit::default() });
             ledger.restore(env, guests, id, key);

@@ -6,8 +6,8 @@ use super::{Stage, TagKey};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::wire::{Issued, Shares, StockId, Wrap};
 use crate::{
-    AppName, AuditEntry, AuditEvent, CollectRequest, Count, Counted, KeyId, Micros, NodeId, Path, RetryToken,
-    Revocations, Revoked, Secret, ShortFingerprint,
+    AppName, AuditEntry, AuditEvent, CollectRequest, Counted, Export, KeyId, Micros, NodeId, Path,
+    RetryToken, Revocations, Revoked, Secret, ShortFingerprint,
 };
 
 /// A token belongs to the holders that the pair's names had when it was first used.
@@ -39,6 +39,8 @@ pub(crate) struct StoredKey {
     pub shows_endings: bool,
     /// Its token is from a deed that one other node could have made up.
     pub is_unvouched: bool,
+    /// At its source, the furthest that any call with its token has got towards a foreign slave.
+    pub export: Export,
 }
 
 /// What a source owes the master of a key that it has issued under a token.
@@ -87,18 +89,18 @@ impl Serialize for StoredKey {
             (key, tag_key, single_path, issued, stage.is_handed_over(), paths, revoked, stage.tokens());
         let tail =
             (refuses_single_path, wrap, stage.may_be_delivered(), dropped, promise, is_hybrid, is_untrailed);
-        (head, tail, self.shows_endings, self.is_unvouched).serialize(serializer)
+        (head, tail, self.shows_endings, self.is_unvouched, self.export).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for StoredKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (head, tail, shows_endings, is_unvouched) = Deserialize::deserialize(deserializer)?;
+        let (head, tail, shows_endings, is_unvouched, export) = Deserialize::deserialize(deserializer)?;
         let (key, tag_key, single_path, issued, is_handed_over, paths, revoked, read_under) = head;
         let (refuses_single_path, wrap, may_be_delivered, dropped, promise, is_hybrid, is_untrailed) = tail;
         let stage = Stage::of(may_be_delivered, is_handed_over, read_under);
         let head = Self { key, tag_key, single_path, issued, stage, paths, revoked, ..Self::default() };
-        let head = Self { shows_endings, is_unvouched, ..head };
+        let head = Self { shows_endings, is_unvouched, export, ..head };
         Ok(Self { refuses_single_path, wrap, dropped, promise, is_hybrid, is_untrailed, ..head })
     }
 }
@@ -117,7 +119,7 @@ impl Issued {
     }
 
     pub(crate) fn count(&self, env: &mut Env, of: Counted) {
-        env.journal.count(Count { names: [self.master.clone(), self.slave.clone()], of });
+        env.journal.count([self.master.clone(), self.slave.clone()], of);
     }
 
     /// It has ended with no word of a delivery. `heard` is the node that is known to have made none.

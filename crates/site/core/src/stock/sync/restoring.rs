@@ -194,7 +194,11 @@ impl Restoring {
                 let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
                 let mixing = if stored.is_hybrid { Mixing::Mixed } else { Mixing::Unmixed };
                 if let Some(binding) = shared.binding(vec![cut], tag_key, mixing) {
-                    shared.send(RestoringMessage::Restore(binding, stored.stage.tokens().to_vec()));
+                    shared.send(RestoringMessage::Restore(
+                        binding,
+                        stored.stage.tokens().to_vec(),
+                        stored.stage.is_handed_over(),
+                    ));
                 }
             }
         }
@@ -211,13 +215,15 @@ impl Restoring {
         Common { ledger, seeker, salvage, .. }: &mut Common,
         shared: &mut Shared,
         binding: Binding,
-        read_under: Vec<RetryToken>,
+        (read_under, was_sent): (Vec<RetryToken>, bool),
     ) {
         for (id, stored) in shared.take_keys(&binding) {
             let is_awaited = ledger.get(shared.id, id).is_some_and(|held| held.stored.key.is_none());
             let takes_one_path = self.asked.remove(&id).unwrap_or(false);
+            // So that no second collection is counted. A source learns it from a comparison, with its quota.
+            let was_sent = was_sent && !(is_awaited && shared.id.source == env.me());
             match stored
-                .map(|stored| StoredKey { stage: Stage::of(false, false, read_under.clone()), ..stored })
+                .map(|stored| StoredKey { stage: Stage::of(was_sent, false, read_under.clone()), ..stored })
             {
                 Some(stored) if !is_awaited => {
                     salvage.on_shipped(shared.channel.peer, id, &stored);
