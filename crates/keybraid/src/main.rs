@@ -45,6 +45,7 @@ enum Command {
     Bench(commands::bench::Args),
     Links(commands::links::Args),
     Key(commands::key::Args),
+    Proxy(commands::proxy::Args),
     Tunnel(commands::tunnel::Args),
     Node(command::Args),
     Audit(commands::audit::Args),
@@ -75,6 +76,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Request(args) => commands::request::run(args),
         Command::Links(args) => commands::links::run(args),
         Command::Key(args) => commands::key::run(args),
+        Command::Proxy(args) => commands::proxy::run(args),
         Command::Tunnel(args) => commands::tunnel::run(args),
         Command::Node(args) => command::run(args),
         Command::Audit(args) => commands::audit::run(args),
@@ -98,7 +100,7 @@ fn unless_begun(error: anyhow::Error) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    if std::env::args_os().nth(1).is_some_and(|word| word == "node") {
+    if std::env::args_os().nth(1).is_some_and(|word| word == "node" || word == "proxy") {
         command::survive_hangups();
     }
     let cli: Cli = command::parse();

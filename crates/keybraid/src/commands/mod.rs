@@ -23,6 +23,7 @@ pub mod load;
 pub mod manual;
 mod moves;
 pub mod plan;
+pub mod proxy;
 mod pull;
 pub mod report;
 pub mod request;

@@ -15,6 +15,7 @@ mod http;
 mod machines;
 mod proposals;
 mod protocol;
+mod proxy;
 mod storage;
 mod tunnel;
 
@@ -28,7 +29,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 54] = [
+pub const TARGETS: [Target; 56] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -78,6 +79,8 @@ pub const TARGETS: [Target; 54] = [
     gateway::ACKS,
     gateway::ERRAND,
     gateway::REPORT,
+    proxy::CONFIG,
+    proxy::RECORDS,
     tunnel::CONFIG,
     tunnel::MESSAGE,
     tunnel::VICI,

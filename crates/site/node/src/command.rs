@@ -37,7 +37,7 @@ enum LogFormat {
     Json,
 }
 
-/// The first thing that a node does. Until it is caught, SIGHUP ends the process, and the files have yet to be read.
+/// The first thing that a node or a proxy does. Until it is caught, SIGHUP ends the process, and the files have yet to be read.
 pub fn survive_hangups() {
     let _ = signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::new(AtomicBool::new(false)));
 }
@@ -51,6 +51,22 @@ pub fn parse<Cli: clap::Parser>() -> Cli {
         std::process::exit(COULD_NOT_RUN.into());
     }
     Cli::parse()
+}
+
+pub fn report_ready() {
+    if let Err(cause) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!("cannot tell systemd that the start is over: {cause}");
+    }
+}
+
+/// A signal has no answer, so the unit's `ExecReload` reads the outcome from a file.
+pub async fn report_reload<T>(outcome: Result<T, impl std::fmt::Display>) {
+    let outcome = outcome.map_or_else(|refused| format!("{refused}\n"), |_| "done\n".into());
+    if let Some(folder) = std::env::var_os("RUNTIME_DIRECTORY")
+        && let Err(cause) = tokio::fs::write(PathBuf::from(folder).join("reload"), outcome).await
+    {
+        tracing::warn!("cannot report the reload: {cause}");
+    }
 }
 
 impl Process {

@@ -1,0 +1,252 @@
+//! Carries one connection of an application, in both directions.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
+use std::time::Duration;
+
+use socket2::SockRef;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::task::yield_now;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tracing::{debug, warn};
+
+use crate::metrics::Counts;
+use crate::record::{
+    BadRecord, Binding, Direction, HEADER_BYTES, Header, Kind, MAX_BODY_BYTES, Side, TAG_BYTES,
+};
+use crate::ring::{Entry, Ring};
+use crate::wire::{Reader, Writer, poll_read, with_scratch};
+
+/// How often a quiet direction moves to the key in force, so that the other end can erase older ones.
+const HEARTBEAT: Duration = Duration::from_secs(5);
+/// How long an application's last bytes get to go ahead of its reset.
+const LAST_BYTES: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("the application's connection has failed: {0}")]
+    Application(io::Error),
+    #[error("it was cut short: {0}")]
+    Wire(#[from] io::Error),
+    #[error(transparent)]
+    Record(#[from] BadRecord),
+}
+
+/// An application's connection. Unless the far application has closed in order, it ends with a reset, even if this
+/// process is killed.
+pub struct Application(pub TcpStream);
+
+impl Application {
+    pub fn new(socket: TcpStream) -> io::Result<Self> {
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        socket.set_nodelay(true)?;
+        Ok(Self(socket))
+    }
+
+    pub async fn until_reset(&self) {
+        let _ = self.0.ready(tokio::io::Interest::ERROR).await;
+    }
+}
+
+pub struct Sender {
+    wire: Writer,
+    records: Direction,
+    ring: Arc<Ring>,
+}
+
+pub struct Receiver {
+    wire: Reader,
+    records: Direction,
+    ring: Arc<Ring>,
+    /// The key of the last record.
+    last: Option<Arc<Entry>>,
+}
+
+/// The connection to the other proxy.
+pub struct Stream {
+    pub sender: Sender,
+    pub receiver: Receiver,
+}
+
+impl Stream {
+    pub fn new((reader, writer, binding): (Reader, Writer, Binding), ring: Arc<Ring>, own: Side) -> Self {
+        let other = if own == Side::Caller { Side::Called } else { Side::Caller };
+        Self {
+            sender: Sender {
+                wire: writer,
+                records: Direction::new(binding.clone(), own),
+                ring: ring.clone(),
+            },
+            receiver: Receiver { wire: reader, records: Direction::new(binding, other), ring, last: None },
+        }
+    }
+
+    /// Returns once both directions have ended.
+    pub async fn carry(mut self, mut application: Application, counts: &Counts) {
+        let _open = counts.open();
+        let outcome = self.relay(&mut application.0, counts).await;
+        drop(application);
+        match outcome {
+            Ok(()) => self.part().await,
+            Err(fault) => {
+                counts.resets.add(1);
+                counts.note(&fault);
+                match fault {
+                    Fault::Application(_) => drop(timeout(LAST_BYTES, self.part()).await),
+                    Fault::Wire(_) => {}
+                    Fault::Record(_) => return warn!("reset a connection of {counts}: {fault}"),
+                }
+                debug!("reset a connection of {counts}: {fault}");
+            }
+        }
+    }
+
+    /// A socket that is closed with bytes unread would drop those that it has yet to send.
+    pub async fn part(mut self) {
+        self.receiver.last = None;
+        let _ = tokio::join!(self.sender.wire.close(), self.receiver.wire.until_closed());
+    }
+
+    async fn relay(&mut self, application: &mut TcpStream, counts: &Counts) -> Result<(), Fault> {
+        let (Self { sender, receiver }, (from, to)) = (self, application.split());
+        let was_reset = AtomicBool::new(false);
+        let mut sending = pin!(sender.forward(from, &was_reset, counts));
+        let delivered = {
+            let mut delivering = pin!(receiver.deliver(to, counts));
+            tokio::select! {
+                biased;
+                sent = &mut sending => return { sent?; delivering.await },
+                delivered = &mut delivering => delivered,
+            }
+        };
+        receiver.last = None;
+        match delivered {
+            Ok(()) => tokio::select! {
+                biased;
+                sent = sending => sent,
+                () = receiver.wire.until_closed() => Err(Fault::Wire(ErrorKind::ConnectionReset.into())),
+            },
+            Err(Fault::Application(cause)) => {
+                // The kernel reports a reset once, and after that a read sees an orderly close. It reports a broken
+                // pipe only if such a close did come first.
+                was_reset.store(cause.kind() != ErrorKind::BrokenPipe, Ordering::Relaxed);
+                let _ = timeout(LAST_BYTES, sending).await;
+                Err(Fault::Application(cause))
+            }
+            Err(fault) => Err(fault),
+        }
+    }
+}
+
+enum Turn {
+    /// A record with so long a body is queued.
+    Sealed(usize),
+    Closed,
+    Quiet,
+    Paused,
+}
+
+impl Sender {
+    /// It waits for a key.
+    pub async fn send(&mut self, kind: Kind, body: &[u8]) -> io::Result<()> {
+        let entry = self.ring.until_in_force().await;
+        self.wire.queue(&self.records.sealed(&entry.key, kind, body))?;
+        drop(entry);
+        self.wire.flush().await
+    }
+
+    async fn forward(
+        &mut self,
+        mut from: ReadHalf<'_>,
+        was_reset: &AtomicBool,
+        counts: &Counts,
+    ) -> Result<(), Fault> {
+        let mut heartbeat = interval(HEARTBEAT);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        heartbeat.reset();
+        loop {
+            let turn = poll_fn(|cx| {
+                let Some(entry) = self.ring.in_force() else { return Poll::Ready(Ok(Turn::Paused)) };
+                with_scratch(|record| {
+                    match poll_read(&mut from, cx, &mut record[HEADER_BYTES..][..MAX_BODY_BYTES]) {
+                        Poll::Pending => heartbeat.poll_tick(cx).map(|_| Ok(Turn::Quiet)),
+                        Poll::Ready(Err(cause)) => Poll::Ready(Err(Fault::Application(cause))),
+                        Poll::Ready(Ok(0)) => Poll::Ready(Ok(Turn::Closed)),
+                        Poll::Ready(Ok(count)) => {
+                            let record = &mut record[..HEADER_BYTES + count + TAG_BYTES];
+                            self.records.seal(&entry.key, Kind::Data, record);
+                            Poll::Ready(
+                                self.wire.queue(record).map(|()| Turn::Sealed(count)).map_err(Fault::Wire),
+                            )
+                        }
+                    }
+                })
+            });
+            match turn.await? {
+                Turn::Sealed(count) => {
+                    self.wire.flush().await?;
+                    counts.sent.add(count as u64);
+                    give_way(count).await;
+                }
+                Turn::Closed if was_reset.load(Ordering::Relaxed) => {
+                    return Err(Fault::Application(ErrorKind::ConnectionReset.into()));
+                }
+                Turn::Closed => return Ok(self.send(Kind::End, &[]).await?),
+                Turn::Quiet => self.send(Kind::Data, &[]).await?,
+                Turn::Paused => drop(self.ring.until_in_force().await),
+            }
+        }
+    }
+}
+
+impl Receiver {
+    pub async fn next(&mut self) -> Result<(Kind, &[u8]), Fault> {
+        let header = loop {
+            match Header::of_whole_record(self.wire.unread())? {
+                Some(header) => break header,
+                None => self.wire.receive().await?,
+            }
+        };
+        let record = self.wire.consume(header.record_bytes());
+        if let Some(last) = self.last.as_ref().filter(|last| last.key.mark == header.mark) {
+            return Ok((header.kind, self.records.open(&last.key, record)?));
+        }
+        let entry = self.ring.find(header.mark, self.last.as_deref()).ok_or(BadRecord::UnknownKey)?;
+        let body = self.records.open(&entry.key, record)?;
+        self.ring.confirm(&entry);
+        self.last = Some(entry);
+        Ok((header.kind, body))
+    }
+
+    async fn deliver(&mut self, mut to: WriteHalf<'_>, counts: &Counts) -> Result<(), Fault> {
+        let ring = self.ring.clone();
+        loop {
+            let (kind, body) = self.next().await?;
+            ring.until_in_force().await;
+            match kind {
+                Kind::Data => to.write_all(body).await.map_err(Fault::Application)?,
+                Kind::End => {
+                    // From here on a close is the truth, and a reset could drop bytes that the kernel still has.
+                    SockRef::from(to.as_ref()).set_linger(None).map_err(Fault::Application)?;
+                    return to.shutdown().await.map_err(Fault::Application);
+                }
+                other => return Err(BadRecord::OutOfPlace(other).into()),
+            }
+            counts.received.add(body.len() as u64);
+            give_way(body.len()).await;
+        }
+    }
+}
+
+/// Tokio would let a busy connection go on for megabytes while others wait.
+async fn give_way(body_bytes: usize) {
+    if body_bytes > MAX_BODY_BYTES / 2 {
+        yield_now().await;
+    }
+}
