@@ -4,7 +4,9 @@
 # Usage: examples/proxy.sh NEW_DIRECTORY
 # shellcheck source-path=SCRIPTDIR source=site.sh
 source "$(dirname "${BASH_SOURCE[0]}")/site.sh"
-start_network "$examples/small.toml" --standbys
+# With a tenth of the usual links, there is less key to use up.
+sed -E 's/kbps = (.)(.)\.0/kbps = \1.\2/' "$examples/small.toml" >network.toml
+start_network network.toml --standbys
 
 # PostgreSQL refuses to run as root, and another user may not be able to reach this directory.
 servers=(/usr/lib/postgresql/*/bin) data=$(mktemp -d) as=()
@@ -77,12 +79,16 @@ is_paused() {
     done
     [[ $(metric 7101 keyed)$(metric 7102 keyed) == 00 ]]
 }
-await is_paused
-grep -q 'not enough key' west.log || fail "the pause was not for a shortage"
 passed() { echo "$(metric 7101 sent_bytes_total) $(metric 7102 sent_bytes_total)"; }
-before=$(passed)
-sleep 2
-[[ $(passed) == "$before" ]] || fail "traffic passes under a stale key"
+# A node gives its last key out slowly, so one more may come.
+stays_paused() {
+    local keys
+    keys=$(metric 7101 rekeys_total)
+    is_paused && before=$(passed) && sleep 2 && after=$(passed) && [[ $(metric 7101 rekeys_total) == "$keys" ]]
+}
+await stays_paused
+[[ $after == "$before" ]] || fail "traffic passes under a stale key"
+grep -q 'not enough key' west.log || fail "the pause was not for a shortage"
 say "traffic has paused"
 for relay in north south; do keybraid fault --dir net link-heal west $relay >>faults.log; done
 goes_on

@@ -180,7 +180,9 @@ async fn meddle(
                 continue;
             }
             Attack::Transplant => record = seen.last_victim.clone(),
-            Attack::Truncate(length) => return Ok(drop(onward.send(record[..length].to_vec()))),
+            Attack::Truncate(length) => {
+                return onward.send(record[..length].to_vec()).map_err(io::Error::other);
+            }
             Attack::PassOn => record = original,
         }
         let _ = onward.send(record);
