@@ -1,0 +1,106 @@
+package keybraid;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's one or two machines, and the choice between them. */
+final class Site {
+    /** After this much silence the other machine is asked too. It is well within the time that a takeover takes. */
+    private static final long ASK_OTHER_AFTER = Threads.millis(50);
+    /** Once one machine has said no, the other has this long to say yes. A running one answers sooner. */
+    private static final long SECOND_OPINION_LIMIT = Threads.millis(200);
+    /**
+     * For this long after a slow answer, silence counts only once it is four times as long. Otherwise all the callers of
+     * a busy site would double its load.
+     */
+    private static final long SLOWNESS_LASTS = Threads.millis(2000);
+
+    private static final long LONGEST_PATIENCE = Threads.millis(500);
+    /** For the same reason, {@code overloaded} is put to the other machine only this often. */
+    private static final long DOUBT_OVERLOAD_EVERY = Threads.millis(10_000);
+
+    private static final Set<Refusal> FINAL =
+            EnumSet.of(Refusal.SHORTAGE, Refusal.QUOTA, Refusal.RATE_LIMIT, Refusal.WARMING_UP);
+    /** A bad certificate is final, and must not hide the other machine's passing failure. */
+    private static final Comparator<Outcome> RANK = Comparator.comparing((Outcome it) -> it.reply() != null)
+            .thenComparing(Outcome::isServed)
+            .thenComparing(it -> it.reply() == null ? it.isPassing() : !isUnable(it));
+
+    final List<Machine> machines;
+    /** Whichever answered last is asked first. */
+    private int usual;
+
+    private long patience;
+    private long patienceEnds = System.nanoTime();
+    private long nextDoubt = System.nanoTime();
+
+    Site(String urls, Tls tls) {
+        machines = Arrays.stream(urls.split(",", -1)).map(url -> new Machine(url.strip(), tls)).toList();
+        if (machines.size() > 2) {
+            throw Machine.badUrl(urls);
+        }
+    }
+
+    CompletableFuture<Outcome> ask(Attempt attempt) {
+        if (machines.size() == 1) {
+            return machines.get(0).ask(attempt);
+        }
+        long began = System.nanoTime();
+        int first;
+        long wait;
+        synchronized (this) {
+            first = usual;
+            wait = Math.max(ASK_OTHER_AFTER, began - patienceEnds < 0 ? patience : 0);
+        }
+        Machine spare = machines.get(1 - first);
+        var answer = machines.get(first).ask(attempt);
+        spare.keepWarm();
+        var rules = new Race.Rules(wait, this::suffices, Site::limit, RANK);
+        return Race.run(answer, () -> spare.ask(attempt), rules).thenApply(result -> {
+            learn(result, first, began, wait);
+            return result.outcome();
+        });
+    }
+
+    private synchronized boolean suffices(Outcome outcome) {
+        if (outcome.refusal() != Refusal.OVERLOADED) {
+            return outcome.reply() != null && !isUnable(outcome);
+        }
+        boolean doubts = System.nanoTime() - nextDoubt >= 0;
+        if (doubts) {
+            nextDoubt = System.nanoTime() + DOUBT_OVERLOAD_EVERY;
+        }
+        return !doubts;
+    }
+
+    private synchronized void learn(Race.Result result, int first, long began, long wait) {
+        boolean isOverloaded = result.outcome().refusal() == Refusal.OVERLOADED;
+        long now = System.nanoTime();
+        long wanted = isOverloaded ? LONGEST_PATIENCE : Math.min(LONGEST_PATIENCE, 4 * (now - began));
+        // It is renewed before it lapses, or a site that is always slow would get some calls twice.
+        if (wanted >= wait || patienceEnds - began < SLOWNESS_LASTS / 2) {
+            patience = wanted;
+            patienceEnds = now + SLOWNESS_LASTS;
+        }
+        if (result.isOthers() && !isOverloaded) {
+            usual = 1 - first;
+        }
+    }
+
+    private static long limit(Outcome first) {
+        if (first.reply() == null) {
+            return Race.NO_LIMIT;
+        }
+        // "Not found" may mean only that the other machine's reply holds the key.
+        return first.isServed() || FINAL.contains(first.refusal()) ? 0 : SECOND_OPINION_LIMIT;
+    }
+
+    /** The trouble is this machine's own, so its partner may do better. */
+    private static boolean isUnable(Outcome outcome) {
+        return outcome.refusal() == Refusal.CATCHING_UP || outcome.refusal() == Refusal.OVERLOADED;
+    }
+}
