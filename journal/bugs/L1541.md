@@ -10,7 +10,7 @@ A node with no standby stopped waiting for a recorder that was 75 ms away or mor
 
 | Call | What is kept |
 |---|---|
-| `enc_keys` | Its keys, for 3 s. The pair's next like call gets them after a new confirmation, unless a higher ID has left (`service/overdue.rs`). |
+| `enc_keys` | Its keys, for 3 s. The pair's next like call gets them after a new confirmation, unless a higher ID had left when it came (`service/overdue.rs`). |
 | A retry | The sync that it began |
 | `dec_keys` | That the recorder has a `delivered` for this key and certificate, so the next reply waits for no other |
 

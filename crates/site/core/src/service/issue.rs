@@ -35,13 +35,11 @@ pub(super) fn look(
     if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
         return Step::refuse(Refusal::CatchingUp);
     }
-    if begun.is_none() && !env.tenure.lacks_second() && overdue.has_like(request) {
-        if !env.tenure.confirm_since(order.arrived) {
-            return Step::Wait(for_second(env), Stage::Issue(order, None));
-        }
-        if let Some(stage) = overdue.resume(env, stocks, &order) {
-            return Step::GoOn(stage);
-        }
+    if begun.is_none()
+        && !env.tenure.lacks_second()
+        && let Some(stage) = overdue.resume(env, stocks, &order)
+    {
+        return Step::GoOn(stage);
     }
     let (answer, stored, after) = match stocks.replay(env, request) {
         Replay::New => return order_new_keys(env, stocks, caps, queues, order),
@@ -51,11 +49,16 @@ pub(super) fn look(
     };
     let begun =
         begun.filter(|(_, ticket)| *ticket > after && env.tenure.fate(&env.journal, *ticket) != Fate::Lost);
+    let is_begun = begun.is_some();
     let ids = || answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
     let (commit, ticket) =
         begun.unwrap_or_else(|| (env.journal.once_durable(()), stocks.tell_facts_again(env, ids())));
     let commit = stored.iter().fold(commit, Pending::and);
-    let is_backed = are_entries_copied(env, ids()) && env.tenure.fate(&env.journal, ticket) == Fate::Stored;
+    // An earlier try may have drawn the ticket.
+    let is_confirmed = !is_begun || env.tenure.confirm_since(order.arrived);
+    let is_backed = are_entries_copied(env, ids())
+        && env.tenure.fate(&env.journal, ticket) == Fate::Stored
+        && is_confirmed;
     let stored = env.journal.release(commit.hold(())).ok().filter(|_| is_backed);
     let Some(stored) = stored.or(Stored::if_planted([Bug::ReplyUnconfirmed, Bug::RetryWithoutCommit])) else {
         return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));

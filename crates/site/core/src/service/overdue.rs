@@ -63,14 +63,9 @@ impl Overdue {
         None
     }
 
-    pub fn has_like(&self, request: &IssueRequest) -> bool {
-        let pair = (!self.0.is_empty()).then(|| self.0.get(&names(request))).flatten();
-        pair.is_some_and(|pair| pair.kept.iter().any(|(kept, ..)| is_like(kept, request)))
-    }
-
-    /// How this order goes on from an earlier call. The run must have been confirmed since the order came.
+    /// How this order goes on from an earlier call. Only replies that left before it came bound its IDs.
     pub fn resume(&mut self, env: &mut Env, stocks: &mut Stocks, order: &Order) -> Option<Stage> {
-        let pair = self.0.get_mut(&names(&order.request))?;
+        let pair = (!self.0.is_empty()).then(|| self.0.get_mut(&names(&order.request)))??;
         loop {
             let place = pair.kept.iter().position(|(kept, ..)| is_like(kept, &order.request))?;
             let (request, stage, _) = pair.kept.remove(place);

@@ -72,7 +72,10 @@ impl Reply {
         };
         let is_deposited =
             !matches!(self.to, Caller::Master(Backing::Stored(_))) || stocks.are_deposited(env, &self.ids);
-        let is_backed = are_entries_copied(env, self.ids.iter().copied()) && is_backed;
+        // An earlier try may have done all the rest.
+        let is_confirmed = matches!(self.to, Caller::Master(Backing::None | Backing::Destination(_)))
+            || self.watched.as_ref().is_none_or(|order| env.tenure.confirm_since(order.arrived));
+        let is_backed = are_entries_copied(env, self.ids.iter().copied()) && is_backed && is_confirmed;
         if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
             return self.wait_for_second(env, stocks);
         }
