@@ -86,7 +86,7 @@ impl Address {
         let call = async {
             let socket = self.connect().await?;
             let name = ServerName::from(socket.peer_addr()?.ip());
-            let stream = TlsConnector::from(tls).connect(name, socket).await?;
+            let stream = keybraid_tls::handshake(TlsConnector::from(tls).connect(name, socket)).await?;
             ensure!(stream.get_ref().1.alpn_protocol().is_some(), "another kind of program listens there");
             Ok(stream)
         };
@@ -155,7 +155,7 @@ pub async fn greet(
                 by_age.push_back(handshakes.spawn(async move {
                     let greet = async {
                         socket.set_nodelay(true)?;
-                        let stream = timeout(HANDSHAKE, acceptor.accept(socket)).await??;
+                        let stream = timeout(HANDSHAKE, keybraid_tls::handshake(acceptor.accept(socket))).await??;
                         let caller = Identity::of_peer(stream.get_ref().1)?;
                         ensure!(caller.role == Role::Application, "{caller} is no application");
                         Ok(Caller { name: caller.name, address, stream })

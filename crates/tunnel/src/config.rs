@@ -99,9 +99,11 @@ impl Config {
 
     /// Relative paths start from `folder`.
     pub fn parse(text: &str, folder: &Path) -> Result<Self> {
+        keybraid_tls::refuse_pin(text)?;
         let mut config: Self = toml::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))?;
         let Self { ca, cert, key, peer_ca, state, vici, .. } = &mut config;
-        [ca, cert, key, state, vici].into_iter().chain(peer_ca).for_each(|path| *path = folder.join(&path));
+        *key = keybraid_tls::beside(folder, key);
+        [ca, cert, state, vici].into_iter().chain(peer_ca).for_each(|path| *path = folder.join(&path));
         let files = config.tunnels.iter_mut().filter_map(|tunnel| tunnel.wireguard.as_mut()?.file.as_mut());
         files.for_each(|path| *path = folder.join(&path));
         let mut reqids = BTreeSet::new();

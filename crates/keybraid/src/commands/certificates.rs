@@ -35,7 +35,7 @@ pub enum Change {
     InstallCert {
         #[arg(required = true)]
         files: Vec<PathBuf>,
-        /// Its private key, if that was made by hand and this directory is to hold it
+        /// Its private key or pkcs11: URI, if that was made by hand and this directory is to hold it
         #[arg(long, value_name = "FILE")]
         key: Option<PathBuf>,
         /// Go ahead although it may cut someone off
@@ -147,7 +147,7 @@ impl Change {
             Self::AddCa(authority) => {
                 let note = "The last CA's key is kept as authority.key.old1, or the next free number. Delete it once \
                             no certificate of that CA's is trusted.";
-                Vec::from_iter(deployment.change_authority(&authority.issuer())?.then(|| note.into()))
+                Vec::from_iter(deployment.change_authority(&authority.issuer()?)?.then(|| note.into()))
             }
             Self::TrustCa { file, roles, ids, .. } => {
                 let named = deployment.trust_authority(&file, &roles, &ids)?;

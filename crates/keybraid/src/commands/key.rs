@@ -43,7 +43,7 @@ struct Caller {
     /// This application's certificate
     #[arg(long, env = "KEYBRAID_CERT", value_name = "FILE")]
     cert: PathBuf,
-    /// This application's private key
+    /// This application's private key, or its pkcs11: URI
     #[arg(long, env = "KEYBRAID_KEY", value_name = "FILE")]
     key: PathBuf,
 }

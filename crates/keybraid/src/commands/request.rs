@@ -6,7 +6,10 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::Begun;
 use keybraid_config::{NetworkMap, NodeSettings};
-use keybraid_tls::{Credentials, KeyKind, Role, SigningRequest, next_key_path, read_pem, replace_file};
+use keybraid_tls::{
+    Credentials, KeyKind, Role, SigningRequest, is_uri, next_key_path, read_key, replace_file, successor,
+    uri_in,
+};
 
 use super::certificates::parse_role;
 
@@ -16,7 +19,7 @@ use super::certificates::parse_role;
 #[derive(clap::Args)]
 pub struct Args {
     /// For the node with this node.toml. It keeps its present key until the certificate comes
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "role", "key"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "role"])]
     config: Option<PathBuf>,
 
     /// An SAE ID, or a person's name
@@ -27,27 +30,40 @@ pub struct Args {
     #[arg(long, default_value = "application", value_parser = parse_role)]
     role: Role,
 
-    /// The private key. It is made if the file is not there
-    #[arg(long, value_name = "FILE")]
+    /// The private key's file, or its pkcs11: URI. It is made if it is not there
+    ///
+    /// With --config it must be a URI, and moves the node's key into that token. Later keys are made there too.
+    #[arg(long, value_name = "FILE|URI")]
     key: Option<PathBuf>,
 
     /// Make an RSA key of 3,072 bits, not a P-256 one
     #[arg(long)]
     rsa: bool,
+
+    /// Make a post-quantum ML-DSA-65 key, in a file
+    #[arg(long, conflicts_with = "rsa")]
+    ml_dsa: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let kind = if args.rsa { KeyKind::Rsa3072 } else { KeyKind::P256 };
+    let kind = match (args.rsa, args.ml_dsa) {
+        (true, _) => KeyKind::Rsa3072,
+        (_, true) => KeyKind::MlDsa65,
+        _ => KeyKind::P256,
+    };
     let request = match (args.config, args.name, args.key) {
-        (Some(config), ..) => for_node(&std::path::absolute(config)?, kind)?,
-        (None, Some(name), Some(key)) => request(&std::path::absolute(key)?, kind, args.role, &name, &[])?,
+        (Some(config), _, key) => for_node(&std::path::absolute(config)?, key.as_deref(), kind)?,
+        (None, Some(name), Some(key)) => {
+            let key = keybraid_tls::beside(&std::env::current_dir()?, &key);
+            request(&key, None, kind, args.role, &name, &[])?
+        }
         _ => unreachable!("clap requires one or the other"),
     };
     print!("{request}");
     Ok(ExitCode::SUCCESS)
 }
 
-fn for_node(config: &Path, kind: KeyKind) -> Result<String> {
+fn for_node(config: &Path, wanted: Option<&Path>, kind: KeyKind) -> Result<String> {
     let beside = |path: &Path| config.with_file_name("").join(path);
     let settings = parse(config, NodeSettings::parse)?;
     let map = parse(&beside(&settings.map), NetworkMap::parse)?;
@@ -58,33 +74,70 @@ fn for_node(config: &Path, kind: KeyKind) -> Result<String> {
     hosts.extend(own.balancer_host.as_deref());
     hosts.dedup();
 
+    let wanted =
+        wanted.map(|it| uri_in(it).context("with --config, --key must be a pkcs11: URI")).transpose()?;
+    let for_key = |key: &Path, uri| request(key, uri, kind, Role::Node, &settings.name, &hosts);
+    if let Some(own) = uri_in(&settings.key) {
+        ensure!(wanted.is_none_or(|it| it == own), "{} names another key, so change that", config.display());
+        return for_key(&settings.key, None);
+    }
+
     let (key, next) = (beside(&settings.key), next_key_path(&beside(&settings.key)));
     // The last request has been answered, so its key is now the node's own.
     let cert = beside(&settings.cert);
-    if Credentials::load(&cert, &next).is_ok() {
+    let is_answered = Credentials::load(&cert, &next).is_ok();
+    if is_answered {
         ensure!(cert != key, "{} holds both certificate and key; give each a file first", key.display());
         let renamed =
             std::fs::rename(&next, &key).and_then(|()| File::open(key.with_file_name(""))?.sync_all());
         renamed.with_context(|| key.display().to_string())?;
-        return request(&next, kind, Role::Node, &settings.name, &hosts).context(Begun);
     }
-    request(&next, kind, Role::Node, &settings.name, &hosts)
+    let own = read_key(&key).ok().filter(|text| is_uri(text));
+    let written = match (wanted, own) {
+        // Nothing is written, so this suits a read-only bundle.
+        (Some(uri), Some(own)) if uri.trim() == own.trim() => for_key(uri.as_ref(), None),
+        (None, Some(own)) if !next.exists() => for_key(&next, Some(successor(&own)?)),
+        (uri, _) => for_key(&next, uri.map(Into::into)),
+    };
+    if is_answered { written.context(Begun) } else { written }
 }
 
-fn request(key: &Path, kind: KeyKind, role: Role, name: &str, hosts: &[&str]) -> Result<String> {
-    let is_new = !key.exists();
-    let pem = if is_new { kind.generate()? } else { read_pem(key)? };
+/// `uri` is what the file `key` is to hold.
+fn request(
+    key: &Path,
+    uri: Option<String>,
+    kind: KeyKind,
+    role: Role,
+    name: &str,
+    hosts: &[&str],
+) -> Result<String> {
+    let is_new = uri_in(key).is_none() && (uri.is_some() || !key.exists());
+    let text = match uri {
+        Some(uri) => read_key(uri.as_ref())?,
+        None if is_new => kind.generate()?,
+        None => read_key(key)?,
+    };
+    if is_uri(&text) {
+        kind.generate_in(&text)?;
+    }
     let request =
-        SigningRequest::write(&pem, role, name, hosts).with_context(|| key.display().to_string())?;
+        SigningRequest::write(&text, role, name, hosts).with_context(|| key.display().to_string())?;
     if is_new {
-        replace_file(key, &pem)?;
-        // Under sudo, the node's own user must still be able to read it.
-        let folder = key.with_file_name("").metadata()?;
-        if role == Role::Node && key.metadata()?.uid() == 0 {
-            std::os::unix::fs::chown(key, Some(folder.uid()), Some(folder.gid())).context(Begun)?;
+        replace_file(key, &text)?;
+        if role == Role::Node {
+            give_to_folders_owner(key).context(Begun)?;
         }
     }
     Ok(request)
+}
+
+/// Under sudo, the node's own user must still be able to read it.
+pub(super) fn give_to_folders_owner(file: &Path) -> std::io::Result<()> {
+    let folder = file.with_file_name("").metadata()?;
+    match file.metadata()?.uid() {
+        0 => std::os::unix::fs::chown(file, Some(folder.uid()), Some(folder.gid())),
+        _ => Ok(()),
+    }
 }
 
 fn host_of(address: &str) -> &str {

@@ -47,8 +47,10 @@ pub struct OwnAuthority {
     #[arg(long, value_name = "FILE")]
     ca_cert: Option<PathBuf>,
 
-    /// Your CA's private key. Without it, signing requests are written for the CA to sign
-    #[arg(long, requires = "ca_cert", value_name = "FILE")]
+    /// Your CA's private key or pkcs11: URI. Without it, signing requests are written for the CA to sign
+    ///
+    /// With a URI and no --ca-cert, a new CA is made, and so is that key if the token lacks it.
+    #[arg(long, value_name = "FILE")]
     ca_key: Option<PathBuf>,
 }
 
@@ -71,7 +73,7 @@ impl Setup {
         Ok((
             network,
             Options {
-                issuer: self.authority.issuer(),
+                issuer: self.authority.issuer()?,
                 rsa_requests: self.rsa,
                 valid_days: self.days,
                 ..options
@@ -88,11 +90,16 @@ fn load_network(path: &Path) -> Result<Network> {
 }
 
 impl OwnAuthority {
-    pub fn issuer(&self) -> Issuer {
-        match (self.ca_cert.clone(), self.ca_key.clone()) {
+    pub fn issuer(&self) -> Result<Issuer> {
+        Ok(match (self.ca_cert.clone(), self.ca_key.clone()) {
             (Some(cert), Some(key)) => Issuer::Own(IdentityFiles { cert, key }),
             (Some(cert), None) => Issuer::Outside(cert),
-            (None, _) => Issuer::New,
-        }
+            (None, Some(key)) => Issuer::NewIn(
+                keybraid_tls::uri_in(&key)
+                    .ok_or_else(|| anyhow!("a --ca-key in a file needs --ca-cert"))?
+                    .into(),
+            ),
+            (None, None) => Issuer::New,
+        })
     }
 }

@@ -134,7 +134,7 @@ async fn status_says_that_an_auditors_folder_lacks_a_node() {
 }
 
 #[test]
-fn a_pkcs11_uri_is_refused_and_its_pin_is_never_printed() {
+fn a_pkcs11_uri_with_a_pin_is_refused_and_that_is_never_printed() {
     const URI: &str = "pkcs11:token=bank;object=west?pin-value=918273";
     let deployed = Deployed::bundle();
     let (west, layout) =

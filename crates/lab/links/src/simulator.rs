@@ -34,7 +34,10 @@ impl Simulator {
     pub fn open(config_path: &Path) -> Result<Self> {
         let config = Config::load(config_path)?;
         let beside = |path: &Path| config_path.with_file_name("").join(path);
-        let own = Credentials::load(&beside(&config.cert), &beside(&config.key))?;
+        let own = Credentials::load(
+            &beside(&config.cert),
+            &keybraid_tls::beside(&beside("".as_ref()), &config.key),
+        )?;
         let trust = Trust::load([beside(&config.ca)])?.without(&config.revoked_certs)?;
         let tls = api_server(&own, &trust)?;
         // A node keeps a connection for each of its links, and a hub has many.
@@ -278,6 +281,8 @@ impl State {
     }
 
     fn set_tls(&mut self, own: Option<&Pem>, ca_pem: &str) -> Result<()> {
+        let is_new_uri = |own: &Pem| keybraid_tls::is_uri(&own.key) && !keybraid_tls::is_loaded(&own.key);
+        ensure!(!own.is_some_and(is_new_uri), "only the simulator's own files can name a key in a token");
         let credentials = own.map_or_else(|| Ok(self.own.clone()), Pem::credentials)?;
         let trust = Trust::from_pem(ca_pem)?.without(&self.config.revoked_certs)?;
         ensure!(credentials.identity.role == Role::Device, "that certificate is not a device's");

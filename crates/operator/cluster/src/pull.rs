@@ -416,6 +416,7 @@ fn bring_key_back(path: &Path, cert: &str, change: &mut Transaction) {
 /// Never deletes a key: a CA's may be the only copy.
 fn set_key_aside(path: &Path, cert: &str, change: &mut Transaction) -> Option<PathBuf> {
     let pem = Pem { cert: cert.into(), key: change.read(path)? };
-    pem.credentials().err()?;
+    // A token that is away says nothing of its key.
+    pem.credentials().err().filter(|cause| !matches!(cause, keybraid_tls::Error::Token(_)))?;
     change.set_aside(path)
 }

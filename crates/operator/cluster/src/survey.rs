@@ -42,6 +42,8 @@ pub struct Survey {
     pub(crate) enforced: Revocations,
     /// The fingerprint of the certificate of each machine that answered.
     pub(crate) certificates: BTreeMap<MachineId, String>,
+    /// Those whose key is in a PKCS#11 token.
+    pub(crate) in_tokens: std::collections::BTreeSet<MachineId>,
     /// The digest of the settings of each.
     pub(crate) settings: BTreeMap<MachineId, String>,
     pub(crate) recoveries: Recoveries,
@@ -200,6 +202,7 @@ impl Operator {
             survey.lifetimes_s.extend(report.status.longest_lifetime_s.map(|it| (machine.node, it)));
             survey.ready.extend(report.status.ready.then_some(machine.node));
             survey.recoveries.hear(machine.node, &report.status.recoveries);
+            survey.in_tokens.extend(report.revision.is_in_token.then_some(machine));
             survey.certificates.insert(machine, report.revision.certificate);
             survey.settings.insert(machine, report.revision.settings);
             let ids = report.revision.editions;

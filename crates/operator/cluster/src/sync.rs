@@ -257,10 +257,12 @@ impl Operator {
     }
 
     /// A bundle gets its own at the directory's next change.
-    fn mask_in(&self, path: &Path, derive: impl Fn(&Authority) -> String) -> Result<Option<String>> {
+    fn mask_in(&self, path: &Path, derive: impl Fn(&[u8]) -> String) -> Result<Option<String>> {
         match path.exists() {
             true => files::read(path).map(Some),
-            false => Ok(Deployment::load_authority(&self.layout)?.as_ref().map(derive)),
+            false => {
+                Ok(Deployment::load_authority(&self.layout)?.as_ref().and_then(Authority::secret).map(derive))
+            }
         }
     }
 

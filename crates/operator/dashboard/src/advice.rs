@@ -162,6 +162,9 @@ fn advice(kind: AlarmKind) -> &'static str {
         AlarmKind::TrailGap => {
             "Its audit trail has lost entries, which `audit verify DIR` names. Check its disk."
         }
+        AlarmKind::HsmDown => {
+            "Its HSM does not answer, and its log says how. Do not restart it until that is mended."
+        }
         AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a mask.key.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",
         AlarmKind::ConfigBehind => {

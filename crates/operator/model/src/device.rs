@@ -61,7 +61,9 @@ impl Device {
             require(url.starts_with("https://"), "ends", || format!("{url:?} must start with https://"))?;
         }
         let identities = self.ends.iter_mut().flat_map(|end| [&mut end.cert, &mut end.key]);
-        for path in identities.chain([&mut self.ca]) {
+        let is_file =
+            |path: &&mut PathBuf| !path.to_string_lossy().to_ascii_lowercase().starts_with("pkcs11:");
+        for path in identities.filter(is_file).chain([&mut self.ca]) {
             *path = std::path::absolute(folder.join(&path))
                 .map_err(|cause| Mistake::at("ends", format!("bad path {path:?}: {cause}")))?;
         }

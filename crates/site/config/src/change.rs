@@ -14,6 +14,7 @@ use super::folder::{Folder, Replacement, remove_durably};
 use super::head::Head;
 use super::loaded::Loaded;
 use super::map::NetworkMap;
+use super::tokens::{check_keys_stay, check_names_no_new_key};
 use super::update::Update;
 use super::vouched::Vouched;
 
@@ -228,7 +229,9 @@ fn advance(
         check_is_recorded(&update, editions.in_force.as_ref(), old).map_err(Refused::Invalid)?;
     }
     let is_reload = editions.in_force.is_none() && update.map.is_none() && update.directory.is_none();
+    check_names_no_new_key(&update, folder).map_err(Refused::Invalid)?;
     let (new, mut files) = Loaded::read_under(folder, &update, editions).map_err(Refused::Invalid)?;
+    check_keys_stay(&update, [old, &new], &files).map_err(Refused::Invalid)?;
     check_follows(&new, old).map_err(Refused::Invalid)?;
     // Unsigned files have no order, so what they revoke is the only sign of which are newer.
     if old.editions.in_force.is_none() && !is_reload {

@@ -5,7 +5,9 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use keybraid_etsi::Endpoint;
-use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, key_id, next_key_path, pem_text};
+use keybraid_tls::{
+    Credentials, Identity, Pem, Role, Trust, key_id, next_key_path, pem_text, read_key, uri_in,
+};
 use zeroize::Zeroizing;
 
 use super::folder::{Folder, Replacement};
@@ -93,7 +95,12 @@ impl<'a> Files<'a> {
     }
 
     pub fn credentials(&mut self, [cert, key]: [(&PathBuf, Option<&str>); 2]) -> Result<Credentials> {
-        let pem = Pem { cert: self.pem(cert.0, cert.1)?.to_string(), key: self.pem(key.0, key.1)? };
+        let text = match uri_in(key.0) {
+            None => self.pem(key.0, key.1)?,
+            Some(uri) if key.1.is_none_or(|sent| sent.trim() == uri.trim()) => read_key(key.0)?,
+            Some(_) => anyhow::bail!("`key` is a pkcs11: URI, so no other key can be saved in its place"),
+        };
+        let pem = Pem { cert: self.pem(cert.0, cert.1)?.to_string(), key: text };
         pem.credentials().with_context(|| format!("{} with {}", cert.0.display(), key.0.display()))
     }
 
@@ -165,5 +172,8 @@ impl<'a> Files<'a> {
 }
 
 fn read_pem(folder: &Folder, path: &Path) -> Result<Zeroizing<String>> {
+    if uri_in(path).is_some() {
+        return Ok(read_key(path)?);
+    }
     Ok(pem_text(&Zeroizing::new(folder.bytes(path)?))?)
 }

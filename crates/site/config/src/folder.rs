@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use keybraid_tls::Wrapper;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -20,6 +21,7 @@ use super::edition::Edition;
 use super::editions::{DELTAS_FILE, EDITION_FILE};
 use super::sealed::SealedFile;
 use super::settings::NodeSettings;
+use super::storage_key::StorageKeyFile;
 use super::text::sha256_hex;
 
 /// The record's name in the data folder, where it is if the node cannot write beside `node.toml`.
@@ -61,8 +63,10 @@ impl Folder {
         let settings = || NodeSettings::parse(&folder.text(settings_path)?);
         let settings = settings().with_context(|| settings_path.display().to_string())?;
         let data = data.map_or_else(|| folder.join(&settings.data), Path::to_path_buf);
-        folder.sealed =
-            Some(SealedFile { path: data.join(SEALED_RECORD), key: folder.join(&settings.storage_key) });
+        folder.sealed = Some(SealedFile {
+            path: data.join(SEALED_RECORD),
+            key: StorageKeyFile(folder.join(&settings.storage_key)),
+        });
         folder.reopen()
     }
 
@@ -154,6 +158,20 @@ impl Folder {
             tracing::warn!("a change is saved, but could not be tidied away: {cause:#}");
         }
         Ok(new)
+    }
+
+    /// Puts the record under the latest storage key, and wraps the masks as that is wrapped.
+    pub fn follow_storage_key(&self) -> Result<()> {
+        let folder = self.reopen()?;
+        if let Some(sealed) = folder.sealed.as_ref().filter(|sealed| sealed.path.exists()) {
+            write_durably(&sealed.path, &sealed.seal(&sealed.read()?)?)?;
+        }
+        super::mask::rewrap(&folder, folder.wrapper()?).map(drop)
+    }
+
+    /// What wraps the latest storage key, if anything does.
+    pub(super) fn wrapper(&self) -> Result<Option<Arc<Wrapper>>> {
+        self.sealed.as_ref().map_or(Ok(None), |sealed| Ok(sealed.key.latest()?.wrapper))
     }
 
     pub(super) fn in_data(&self, name: &str) -> Option<PathBuf> {
@@ -334,13 +352,15 @@ mod tests {
     #[test]
     fn a_record_in_the_data_folder_is_read_only_with_the_storage_key() {
         let dir = tempfile::tempdir().unwrap();
-        let sealed =
-            SealedFile { path: dir.path().join("data/configuration"), key: dir.path().join("storage.key") };
-        fs::write(&sealed.key, "one key\n").unwrap();
+        let sealed = SealedFile {
+            path: dir.path().join("data/configuration"),
+            key: StorageKeyFile(dir.path().join("storage.key")),
+        };
+        fs::write(&sealed.key.0, "one key\n".repeat(8)).unwrap();
         let folder = recorded(dir.path(), Some(sealed.clone()));
         assert_eq!(texts(&folder.reopen().unwrap()), ["new"; 3]);
         assert!(!String::from_utf8_lossy(&fs::read(&sealed.path).unwrap()).contains("shared"));
-        fs::write(&sealed.key, "another").unwrap();
+        fs::write(&sealed.key.0, "another".repeat(8)).unwrap();
         assert!(format!("{:#}", folder.reopen().err().unwrap()).contains("another storage key"));
     }
 }

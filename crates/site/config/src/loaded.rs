@@ -215,6 +215,7 @@ impl Loaded {
                 records: files.digest(records),
                 settings: files.digest(settings_path),
                 certificate: fingerprint.clone(),
+                is_in_token: credentials.is_in_token,
                 ..Revision::default()
             },
             api_tls: keybraid_tls::api_server(&credentials, &trust)?,

@@ -1,11 +1,13 @@
 //! The secret that hides keys within a node from their keepers and its recorder.
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::hybrid::Mixer;
 use keybraid_core::masks::{Epoch, Masks};
+use keybraid_tls::{Wrapper, unwrapped};
 use zeroize::Zeroizing;
 
 use crate::files::Files;
@@ -28,7 +30,10 @@ pub(crate) fn own_masks(
     node: &MapNode,
 ) -> Result<Option<Masks>> {
     let mut read = |name, sent: Option<&str>| match (read_mask(folder, name)?, sent) {
-        (None, Some(_)) => files.parse(Path::new(name), sent, |it| parse_mask(it.as_bytes())).map(Some),
+        (None, Some(sent)) => {
+            let text = wrapped(sent, folder.wrapper()?.as_deref())?;
+            files.parse(Path::new(name), Some(&text), |it| parse_mask(it.as_bytes())).map(Some)
+        }
         (own, _) => Ok(own),
     };
     let first = read(MASK_FILE, update.mask.as_deref())?;
@@ -39,15 +44,52 @@ pub(crate) fn own_masks(
 
 /// `None` if the bundle has no such file.
 fn read_mask(folder: &Folder, name: &str) -> Result<Option<Masks>> {
+    read_with(folder, name, parse_mask)
+}
+
+fn read_with<T>(folder: &Folder, name: &str, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<Option<T>> {
     let path = folder.join(name);
     let text = match folder.bytes(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => Zeroizing::new(read.with_context(|| path.display().to_string())?),
     };
-    parse_mask(&text).with_context(|| path.display().to_string()).map(Some)
+    parse(&text).with_context(|| path.display().to_string()).map(Some)
+}
+
+fn wrapped(text: &str, wrapper: Option<&Wrapper>) -> Result<Zeroizing<String>> {
+    Ok(wrapper.map_or_else(|| Ok(text.into()), |wrapper| wrapper.wrap(text.as_bytes()))?.into())
+}
+
+/// Wraps the masks, if the storage key is wrapped. Returns the files that it has written.
+pub fn wrap_masks(folder: &Folder) -> Result<Vec<PathBuf>> {
+    folder.wrapper()?.map_or(Ok(Vec::new()), |wrapper| rewrap(&folder.reopen()?, Some(wrapper)))
+}
+
+pub(crate) fn rewrap(folder: &Folder, wanted: Option<Arc<Wrapper>>) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for name in [MASK_FILE, SECOND_MASK_FILE] {
+        let new_text = |text: &[u8]| {
+            let (own, secret) = (Wrapper::of(text)?, unwrapped(text)?);
+            Ok(match &wanted {
+                _ if own.as_ref().map(Arc::as_ptr) == wanted.as_ref().map(Arc::as_ptr) => None,
+                Some(wrapper) => Some(Zeroizing::new(wrapper.wrap(&secret)?)),
+                None => Some(
+                    str::from_utf8(&secret)
+                        .context("it is not text, so it must stay wrapped")?
+                        .to_owned()
+                        .into(),
+                ),
+            })
+        };
+        let text = read_with(folder, name, new_text)?.flatten();
+        files.extend(text.and_then(|text| folder.replacement(Path::new(name), &text)));
+    }
+    let paths = Vec::from_iter(files.iter().map(|file| folder.join(&file.path)));
+    if files.is_empty() { Ok(paths) } else { folder.replace(files).map(|_| paths) }
 }
 
 pub fn parse_mask(text: &[u8]) -> Result<Masks> {
+    let text = &unwrapped(text)?[..];
     let secret = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).trim_ascii();
     if let Some(rest) = secret.strip_prefix(RENEWED.as_bytes()) {
         return parse_renewed(rest).context("it is damaged: put back the bundle's");
@@ -70,6 +112,8 @@ pub fn erase_masks_before(folder: &Folder, epoch: Epoch) -> Result<()> {
     };
     let digits = Zeroizing::new(hex::encode(masks.at(epoch).1.0.as_slice()));
     let text = Zeroizing::new([RENEWED, &epoch.to_string(), " ", &digits, "\n"].concat());
+    let own = read_with(&folder, MASK_FILE, |old| Ok(Wrapper::of(old)?))?.flatten();
+    let text = wrapped(&text, folder.wrapper()?.or(own).as_deref())?;
     folder.replace(Vec::from_iter(folder.replacement(Path::new(MASK_FILE), &text))).map(drop)
 }
 

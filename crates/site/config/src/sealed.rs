@@ -7,31 +7,35 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, Nonce, RandomizedNonceKey};
 use aws_lc_rs::hmac;
 use zeroize::Zeroizing;
 
+use crate::{StorageKey, StorageKeyFile};
+
 #[derive(Clone)]
 pub(super) struct SealedFile {
     pub path: PathBuf,
-    /// The storage key's file.
-    pub key: PathBuf,
+    pub key: StorageKeyFile,
+}
+
+fn cipher(key: &StorageKey) -> Result<RandomizedNonceKey> {
+    let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key.secret), b"Keybraid configuration");
+    Ok(RandomizedNonceKey::new(&AES_256_GCM, key.as_ref())?)
 }
 
 impl SealedFile {
-    fn cipher(&self) -> Result<RandomizedNonceKey> {
-        let secret =
-            Zeroizing::new(std::fs::read(&self.key).with_context(|| self.key.display().to_string())?);
-        let key =
-            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret.trim_ascii()), b"Keybraid configuration");
-        Ok(RandomizedNonceKey::new(&AES_256_GCM, key.as_ref())?)
-    }
-
     /// What the file is to hold.
     pub fn seal(&self, plain: &[u8]) -> Result<Vec<u8>> {
         let mut bytes = Zeroizing::new(plain.to_vec());
-        let (nonce, tag) = self.cipher()?.seal_in_place_separate_tag(Aad::empty(), &mut bytes)?;
+        let (nonce, tag) =
+            cipher(&self.key.latest()?)?.seal_in_place_separate_tag(Aad::empty(), &mut bytes)?;
         Ok([nonce.as_ref(), &bytes[..], tag.as_ref()].concat())
     }
 
     pub fn read(&self) -> Result<Zeroizing<Vec<u8>>> {
-        let (cipher, mut file) = (self.cipher()?, Zeroizing::new(std::fs::read(&self.path)?));
+        self.read_with(&self.key.read()?)
+            .or_else(|cause| self.read_with(&self.key.read_next()?.ok_or(cause)?))
+    }
+
+    fn read_with(&self, key: &StorageKey) -> Result<Zeroizing<Vec<u8>>> {
+        let (cipher, mut file) = (cipher(key)?, Zeroizing::new(std::fs::read(&self.path)?));
         let plain = file.split_first_chunk_mut().and_then(|(nonce, rest)| {
             cipher.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), rest).ok()
         });

@@ -37,8 +37,9 @@ pub struct NodeSettings {
     /// One or more trusted roots.
     pub ca: PathBuf,
     pub cert: PathBuf,
+    /// A file, or a `pkcs11:` URI, which the file may hold too.
     pub key: PathBuf,
-    /// A file of random text under which the data folder is encrypted. It outlives certificates.
+    /// A file of random text, which may be wrapped, under which the data folder is encrypted. It outlives certificates.
     pub storage_key: PathBuf,
     /// The nodes that vouch for this one's disk, and choose which of its machines serves.
     pub witnesses: Vec<String>,
@@ -139,9 +140,14 @@ impl DeviceSettings {
 impl NodeSettings {
     pub fn parse(text: &str) -> anyhow::Result<Self> {
         for (line, number) in text.lines().zip(1..) {
-            anyhow::Context::with_context(keybraid_tls::refuse_pkcs11(line), || format!("line {number}"))?;
+            anyhow::Context::with_context(keybraid_tls::refuse_pin(line), || format!("line {number}"))?;
         }
-        Ok(toml::from_str(without_bom(text))?)
+        let settings: Self = toml::from_str(without_bom(text))?;
+        ensure!(
+            keybraid_tls::uri_in(&settings.storage_key).is_none(),
+            "`storage_key` must be a file. To have a key in a token wrap it, run `keybraid storage-key --wrap URI`"
+        );
+        Ok(settings)
     }
 
     /// Checks that a node could work with these, whatever its other files say.

@@ -24,6 +24,9 @@ pub struct Revision {
     pub settings: String,
     /// The node's own certificate's fingerprint.
     pub certificate: String,
+    /// Its key is in a PKCS#11 token.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_token: bool,
 }
 
 impl Revision {

@@ -469,6 +469,8 @@ pub enum AlarmKind {
     OldMask,
     /// This machine has just found that its audit trail has lost entries. The daemon raises it.
     TrailGap,
+    /// The token that holds or wraps a key of this machine's does not answer. The daemon raises it.
+    HsmDown,
 }
 
 /// A record's name in the store. It holds no secret.

@@ -72,6 +72,7 @@ impl Settings {
 
     /// Relative paths start from `folder`.
     pub fn parse(text: &str, folder: &Path) -> Result<Self> {
+        keybraid_tls::refuse_pin(text)?;
         let mut settings: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
         let mut names = BTreeSet::new();
         for peer in &mut settings.peers {
@@ -92,7 +93,7 @@ impl Settings {
                 url.truncate(url.trim_end_matches('/').len());
             }
             for path in [&mut peer.ca].into_iter().chain(&mut peer.cert).chain(&mut peer.key) {
-                *path = folder.join(&path);
+                *path = keybraid_tls::beside(folder, path);
             }
         }
         Ok(settings)

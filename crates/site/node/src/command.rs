@@ -16,6 +16,11 @@ use tracing::level_filters::LevelFilter;
 
 use crate::{DiskFailure, logging};
 
+pub const VERSION: &str = match cfg!(feature = "fips") {
+    true => concat!(env!("CARGO_PKG_VERSION"), " with AWS-LC's FIPS module"),
+    false => env!("CARGO_PKG_VERSION"),
+};
+
 /// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
 pub const COULD_NOT_RUN: u8 = 2;
 
@@ -42,11 +47,11 @@ pub fn survive_hangups() {
     let _ = signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::new(AtomicBool::new(false)));
 }
 
-/// The command line, unless it or the environment has a PKCS#11 URI, which no help or error may quote.
+/// The command line, unless it or the environment has a PIN in a PKCS#11 URI, which no help or error may quote.
 pub fn parse<Cli: clap::Parser>() -> Cli {
     let variables = std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("KEYBRAID_"));
     let mut given = std::env::args_os().chain(variables.map(|(_, value)| value));
-    if let Err(refusal) = given.try_for_each(|text| keybraid_tls::refuse_pkcs11(&text.to_string_lossy())) {
+    if let Err(refusal) = given.try_for_each(|text| keybraid_tls::refuse_pin(&text.to_string_lossy())) {
         eprintln!("error: {refusal}");
         std::process::exit(COULD_NOT_RUN.into());
     }

@@ -30,19 +30,17 @@ pub(crate) fn ecdsa_twin(certificate: &[u8]) -> Option<Vec<u8>> {
     // The certificate does not name its issuer's curve, but r is as large as the curve's order.
     let mut orders = ORDERS.iter().filter_map(|hex| BigUint::parse_bytes(hex.as_bytes(), 16));
     let order = orders.find(|order| r < *order).filter(|order| s < *order)?;
-    let integer =
-        |n: BigUint| yasna::construct_der(|writer| writer.write_bigint_bytes(&n.to_bytes_be(), true));
-    Some(signed(body, algorithm, &sequence(&[&integer(r), &integer(order - s)])))
+    Some(signed(body, algorithm, &integers([&r.to_bytes_be(), &(order - s).to_bytes_be()])))
 }
 
 /// An elliptic curve's public key in each form that its point can take: compressed, whole and hybrid (X9.62, section
 /// 4.3.6). `None` for any other kind of key.
-pub(crate) fn point_forms(key_info: &[u8]) -> Option<[Vec<u8>; 3]> {
-    let split = |key_info: &[u8]| {
-        let [algorithm, point] = parts(key_info)?.try_into().ok()?;
+pub(crate) fn point_forms(info: &[u8]) -> Option<[Vec<u8>; 3]> {
+    let split = |info: &[u8]| {
+        let [algorithm, point] = parts(info)?.try_into().ok()?;
         Some((algorithm, yasna::parse_der(&point, |reader| reader.read_bitvec_bytes()).ok()?.0))
     };
-    let (algorithm, mut point) = split(key_info)?;
+    let (algorithm, mut point) = split(info)?;
     let curves: [(_, _, &'static dyn VerificationAlgorithm); 3] = [
         (alg_id::ECDSA_P256, 32, &ECDSA_P256_SHA256_ASN1),
         (alg_id::ECDSA_P384, 48, &ECDSA_P384_SHA384_ASN1),
@@ -55,13 +53,10 @@ pub(crate) fn point_forms(key_info: &[u8]) -> Option<[Vec<u8>; 3]> {
     }
     let both = point.get(1..).filter(|both| both.len() == 2 * bytes)?;
     let odd = both[both.len() - 1] & 1;
-    Some([(2 + odd, &both[..bytes]), (4, both), (6 + odd, both)].map(|(form, coordinates)| {
-        let point = [&[form], coordinates].concat();
-        sequence(&[
-            &algorithm,
-            &yasna::construct_der(|writer| writer.write_bitvec_bytes(&point, 8 * point.len())),
-        ])
-    }))
+    Some(
+        [(2 + odd, &both[..bytes]), (4, both), (6 + odd, both)]
+            .map(|(form, coordinates)| key_info(&named, &[&[form], coordinates].concat())),
+    )
 }
 
 /// The certificate with another issuer's name, signed afresh.
@@ -77,6 +72,26 @@ pub(crate) fn with_issuer<E>(
     fields[ISSUER] = issuer.to_vec();
     let body = sequence(&fields);
     Ok(signed(&body, &outer[1], &sign(&body)?))
+}
+
+/// The draft of a signing request or a root, signed.
+pub(crate) fn with_signature<E>(
+    draft: &[u8],
+    sign: impl FnOnce(&[u8]) -> Result<Vec<u8>, E>,
+) -> Result<Vec<u8>, E> {
+    let outer = parts(draft).expect("we made it");
+    Ok(signed(&outer[0], &outer[1], &sign(&outer[0])?))
+}
+
+/// An ECDSA signature, or an RSA public key, from its two big-endian numbers.
+pub(crate) fn integers(both: [&[u8]; 2]) -> Vec<u8> {
+    sequence(&both.map(|bytes| yasna::construct_der(|writer| writer.write_bigint_bytes(bytes, true))))
+}
+
+/// `algorithm` is the contents of its sequence.
+pub(crate) fn key_info(algorithm: &[u8], key: &[u8]) -> Vec<u8> {
+    let bits = yasna::construct_der(|writer| writer.write_bitvec_bytes(key, 8 * key.len()));
+    sequence(&[sequence(&[algorithm]), bits])
 }
 
 /// Of a certificate or a CRL. `None` if it is signed in a way that we cannot check, as with SHA-1.

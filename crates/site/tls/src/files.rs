@@ -8,10 +8,9 @@ use std::sync::Arc;
 use rustls::sign::{CertifiedKey, SigningKey};
 use zeroize::Zeroizing;
 
-use crate::certificate::sha256_hex;
-use crate::{Certificate, Error, Identity, config, formats, read_pem};
+use crate::{Certificate, Error, Identity, is_uri, key, pkcs11, read_key, read_pem};
 
-/// A certificate with any CAs above it, and its private key. One file may hold both.
+/// A certificate with any CAs above it, and its private key or that key's URI. One file may hold both PEM texts.
 #[derive(Clone)]
 pub struct Pem {
     pub cert: String,
@@ -20,7 +19,7 @@ pub struct Pem {
 
 impl Pem {
     pub fn read(cert: &Path, key: &Path) -> Result<Self, Error> {
-        Ok(Self { cert: read_pem(cert)?.to_string(), key: read_pem(key)? })
+        Ok(Self { cert: read_pem(cert)?.to_string(), key: read_key(key)? })
     }
 
     /// Replaces each file atomically. Only the owner can read them.
@@ -34,15 +33,24 @@ impl Pem {
 
     pub fn credentials(&self) -> Result<Credentials, Error> {
         let (chain, key) = self.chain_and_key()?;
+        let is_in_token = is_uri(&self.key);
         let certified = CertifiedKey::new(chain.iter().map(|link| link.der.clone()).collect(), key);
-        Ok(Credentials { identity: Identity::from_chain(chain)?, certified: Arc::new(certified) })
+        Ok(Credentials {
+            identity: Identity::from_chain(chain)?,
+            certified: Arc::new(certified),
+            is_in_token,
+        })
     }
 
     /// The key's own certificate comes first, wherever the file has it.
     pub(crate) fn chain_and_key(&self) -> Result<(Vec<Certificate>, Arc<dyn SigningKey>), Error> {
-        let key = signing_key(&self.key)?;
-        let (mut chain, own_id) = (Certificate::all_in(&self.cert)?, id_of(&*key)?);
-        let own = chain.iter().position(|certificate| certificate.key_id == own_id);
+        let (mut key, mut chain) = (key::load(&self.key)?, Certificate::all_in(&self.cert)?);
+        let place = |id: String| chain.iter().position(|certificate| certificate.key_id == id);
+        let mut own = place(key::id_of(&*key)?);
+        if own.is_none() && is_uri(&self.key) {
+            key = pkcs11::reload(&self.key).and_then(|()| key::load(&self.key))?;
+            own = place(key::id_of(&*key)?);
+        }
         let own = own.ok_or_else(|| Error::invalid("the private key does not belong to the certificate"))?;
         chain[..=own].rotate_right(1);
         chain[0].require_version_3()?;
@@ -60,6 +68,7 @@ impl fmt::Debug for Pem {
 #[derive(Clone, Debug)]
 pub struct Credentials {
     pub identity: Identity,
+    pub is_in_token: bool,
     pub(crate) certified: Arc<CertifiedKey>,
 }
 
@@ -68,27 +77,16 @@ impl Credentials {
         let pem = Pem::read(cert, key)?;
         pem.credentials().map_err(|cause| Error::file(cert, format!("with {}: {cause}", key.display())))
     }
-}
 
-/// The [`Certificate::key_id`] of any certificate for this private key.
-pub fn key_id(key_pem: &str) -> Result<String, Error> {
-    id_of(&*signing_key(key_pem)?)
+    /// Fails if its token could not sign a handshake now. It blocks.
+    pub fn probe(&self) -> Result<(), Error> {
+        if self.is_in_token { self.sign("probe", &[]).map(drop) } else { Ok(()) }
+    }
 }
 
 /// Where a node keeps a key that it has made, until its certificate comes.
 pub fn next_key_path(key: &Path) -> std::path::PathBuf {
     key.with_added_extension("next")
-}
-
-fn signing_key(pem: &str) -> Result<Arc<dyn SigningKey>, Error> {
-    config::API_CRYPTO
-        .key_provider
-        .load_private_key(formats::private_key(pem)?)
-        .map_err(formats::unusable_key)
-}
-
-fn id_of(key: &dyn SigningKey) -> Result<String, Error> {
-    Ok(sha256_hex(&key.public_key().ok_or(()).map_err(formats::unusable_key)?))
 }
 
 /// Writes a file atomically and durably, so that only its owner can read it.

@@ -65,7 +65,7 @@ pub(crate) fn private_key(pem: &str) -> Result<PrivateKeyDer<'static>, Error> {
 
 pub(crate) fn unusable_key<E>(_cause: E) -> Error {
     Error::invalid(
-        "the private key is damaged, or is not RSA of 2,048 to 8,192 bits, Ed25519, or on P-256, P-384 or \
+        "the private key is damaged, or is not RSA of 2,048 to 8,192 bits, Ed25519, ML-DSA, or on P-256, P-384 or \
          P-521 by name. Make one with `openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256`",
     )
 }

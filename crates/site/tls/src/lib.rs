@@ -15,6 +15,7 @@ mod formats;
 mod identity;
 mod ids;
 mod joined;
+mod key;
 mod path;
 mod pkcs11;
 mod remember;
@@ -33,11 +34,12 @@ pub use config::{
     peer_client, peer_server,
 };
 pub use crl::is_from_a_crl;
-pub use files::{Credentials, Pem, key_id, next_key_path, replace_file};
+pub use files::{Credentials, Pem, next_key_path, replace_file};
 pub use formats::{pem_text, read_pem};
 pub use identity::{Identity, Role};
 pub use ids::Ids;
-pub use pkcs11::refuse_pkcs11;
+pub use key::{key_id, read_key};
+pub use pkcs11::{Wrapper, beside, handshake, is_loaded, is_uri, refuse_pin, successor, unwrapped, uri_in};
 pub use request::{KeyKind, SigningRequest};
 pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};
@@ -50,6 +52,9 @@ pub enum Error {
     File { path: PathBuf, cause: String },
     #[error("{0}")]
     Invalid(String),
+    /// A token could not be used, or did not do what was asked.
+    #[error("{0}")]
+    Token(String),
     #[error("cannot issue a certificate: {0}")]
     Issue(#[from] rcgen::Error),
     #[error(transparent)]
@@ -63,9 +68,7 @@ impl Error {
 
     fn file(path: impl Into<PathBuf>, cause: impl ToString) -> Self {
         let path = path.into();
-        match pkcs11::has_uri(&path.to_string_lossy(), &['/']) {
-            true => pkcs11::refusal(),
-            false => Self::File { path, cause: cause.to_string() },
-        }
+        let refusal = refuse_pin(&path.to_string_lossy()).err();
+        refusal.unwrap_or_else(|| Self::File { path, cause: cause.to_string() })
     }
 }

@@ -3,7 +3,7 @@
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     CertificateParams, DistinguishedName, DnType, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
-    PKCS_RSA_SHA256, RsaKeySize, SubjectPublicKeyInfo,
+    PKCS_ML_DSA_65, PKCS_RSA_SHA256, RsaKeySize,
 };
 use rustls::pki_types::CertificateSigningRequestDer;
 use rustls::pki_types::pem::PemObject;
@@ -12,7 +12,8 @@ use zeroize::Zeroizing;
 
 use crate::config::API_CRYPTO;
 use crate::identity::{common_name, marked_role};
-use crate::{Error, Role, formats};
+use crate::key::{self, CertificateSigner, PublicKey};
+use crate::{Error, Role, der, formats, pkcs11};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum KeyKind {
@@ -20,6 +21,7 @@ pub enum KeyKind {
     #[default]
     P256,
     Rsa3072,
+    MlDsa65,
 }
 
 impl KeyKind {
@@ -28,10 +30,16 @@ impl KeyKind {
         Ok(self.pair()?.serialize_pem().into())
     }
 
+    /// Makes a key that cannot leave its token, unless the URI names one already.
+    pub fn generate_in(self, uri: &str) -> Result<(), Error> {
+        pkcs11::generate(uri, self)
+    }
+
     pub(crate) fn pair(self) -> Result<KeyPair, Error> {
         Ok(match self {
             Self::P256 => KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256),
             Self::Rsa3072 => KeyPair::generate_rsa_for(&PKCS_RSA_SHA256, RsaKeySize::_3072),
+            Self::MlDsa65 => KeyPair::generate_for(&PKCS_ML_DSA_65),
         }?)
     }
 }
@@ -41,13 +49,15 @@ impl KeyKind {
 pub struct SigningRequest {
     pub role: Role,
     pub name: String,
-    pub(crate) key: SubjectPublicKeyInfo,
+    pub(crate) key: PublicKey,
 }
 
 impl SigningRequest {
     /// A request, in PEM, for all that a certificate of this role needs.
-    pub fn write(key_pem: &str, role: Role, name: &str, hosts: &[&str]) -> Result<String, Error> {
-        Ok(profile(role, name, hosts)?.serialize_request(&key_pair(key_pem)?)?.pem()?)
+    pub fn write(key: &str, role: Role, name: &str, hosts: &[&str]) -> Result<String, Error> {
+        let key = CertificateSigner::new(&*key::load(key)?)?;
+        let draft = profile(role, name, hosts)?.serialize_request(&key.public)?;
+        Ok(formats::encode("CERTIFICATE REQUEST", &der::with_signature(draft.der(), |body| key.sign(body))?))
     }
 
     /// Takes only the key, name and role. Whatever else it asks for is not the asker's to choose.
@@ -66,7 +76,7 @@ impl SigningRequest {
         }
         let name =
             common_name(&asked.subject)?.ok_or_else(|| Error::invalid("the request has no common name"))?;
-        let key = SubjectPublicKeyInfo::from_der(asked.subject_pki.raw)?;
+        let key = PublicKey::from_der(asked.subject_pki.raw)?;
         Ok(Self { role: marked_role(&asked.subject)?, name: name.into(), key })
     }
 }
@@ -90,8 +100,4 @@ pub(crate) fn profile(role: Role, name: &str, hosts: &[&str]) -> Result<Certific
         Role::Device => vec![ServerAuth],
     };
     Ok(params)
-}
-
-pub(crate) fn key_pair(pem: &str) -> Result<KeyPair, Error> {
-    KeyPair::try_from(&formats::private_key(pem)?).map_err(formats::unusable_key)
 }

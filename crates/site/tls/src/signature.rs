@@ -4,14 +4,17 @@ use rustls::SignatureScheme;
 use serde::{Deserialize, Serialize};
 
 use crate::config::API_CRYPTO;
-use crate::{Certificate, Credentials, Error, Identity};
+use crate::{Certificate, Credentials, Error, Identity, key};
 
-const SCHEMES: [SignatureScheme; 5] = [
+const SCHEMES: [SignatureScheme; 8] = [
     SignatureScheme::ECDSA_NISTP256_SHA256,
     SignatureScheme::ECDSA_NISTP384_SHA384,
     SignatureScheme::ECDSA_NISTP521_SHA512,
     SignatureScheme::ED25519,
     SignatureScheme::RSA_PSS_SHA256,
+    SignatureScheme::ML_DSA_44,
+    SignatureScheme::ML_DSA_65,
+    SignatureScheme::ML_DSA_87,
 ];
 
 /// Anyone can turn an ECDSA signature into a second valid one, so never name a document by it.
@@ -29,7 +32,7 @@ impl Credentials {
     pub fn sign(&self, purpose: &str, document: &[u8]) -> Result<Signature, Error> {
         let signer = self.certified.key.choose_scheme(&SCHEMES);
         let signer = signer.ok_or_else(|| Error::invalid("this kind of key cannot sign documents"))?;
-        let hex = hex::encode(signer.sign(&framed(purpose, document))?);
+        let hex = hex::encode(key::sign(&*signer, &framed(purpose, document))?);
         Ok(Signature { certificate: self.identity.to_pem(), scheme: signer.scheme().into(), hex })
     }
 }

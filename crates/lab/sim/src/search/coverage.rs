@@ -173,6 +173,7 @@ impl Coverage {
                 | AlarmKind::GuaranteeAtRisk
                 | AlarmKind::NoMask
                 | AlarmKind::TrailGap
+                | AlarmKind::HsmDown
                 | AlarmKind::OldMask
                 | AlarmKind::Recovered
                 | AlarmKind::ConfigConflict

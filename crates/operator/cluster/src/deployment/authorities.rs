@@ -19,6 +19,8 @@ pub enum Issuer {
     /// A CA made for the purpose.
     #[default]
     New,
+    /// The same, with its key in a token, by this URI.
+    NewIn(String),
     /// The customer's CA, whose key the directory then keeps.
     Own(IdentityFiles),
     /// The CA with this certificate. It keeps its key, and is sent signing requests.
@@ -30,6 +32,13 @@ impl Issuer {
     pub(super) fn load(&self, network_name: &str) -> Result<(Option<Authority>, Trust)> {
         let (authority, cert) = match self {
             Self::New => (Authority::create(network_name)?, Path::new("the new CA")),
+            Self::NewIn(uri) => {
+                keybraid_tls::KeyKind::P256.generate_in(uri)?;
+                (
+                    Authority::create_with(network_name, keybraid_tls::read_key(uri.as_ref())?)?,
+                    Path::new("the new CA"),
+                )
+            }
             Self::Own(files) => (Authority::load(&files.cert, &files.key)?, files.cert.as_path()),
             Self::Outside(cert) => return Ok((None, named_in(cert, &Role::ALL.into())?)),
         };

@@ -276,7 +276,12 @@ impl Deployment {
         if self.authority.is_none() {
             return self.request(holders);
         }
-        for (holder, pem) in holders.iter().zip(self.issue(holders)?) {
+        let (in_tokens, holders): (Vec<_>, Vec<_>) = holders
+            .iter()
+            .cloned()
+            .partition(|it| self.is_in_machines_token(it) || self.uri_of(it).is_some());
+        in_tokens.iter().try_for_each(|holder| self.certify_same_key(holder))?;
+        for (holder, pem) in holders.iter().zip(self.issue(&holders)?) {
             self.note_key(holder, &Identity::from_pem(&pem.cert)?);
             let files = self.files_of(holder);
             self.unsaved.files.extend([(files.key, pem.key), (files.cert, pem.cert.into())]);

@@ -17,6 +17,7 @@ impl Deployment {
     /// one back, and `replace` revokes it. Returns a line for each.
     pub async fn take_renewals(&mut self, survey: &Survey) -> Result<Vec<String>> {
         self.running.clone_from(&survey.settings);
+        self.unsaved.in_tokens.clone_from(&survey.in_tokens);
         let (mut lines, mut opened) = (Vec::new(), None);
         for (&machine, fingerprint) in &survey.certificates {
             let holder = Holder::Node(machine);

@@ -179,14 +179,17 @@ impl Deployment {
         end: usize,
     ) -> Result<DeviceSettings> {
         let (near, peer) = (&device.ends[end], self.name(link.ends[1 - end]).to_owned());
-        keybraid_tls::Credentials::load(&near.cert, &near.key)?;
+        // Only the node's machine can reach its token.
+        if !keybraid_tls::is_uri(&keybraid_tls::read_key(&near.key)?) {
+            keybraid_tls::Credentials::load(&near.cert, &near.key)?;
+        }
         keybraid_tls::Trust::load([&device.ca])?;
         let mut folder = Path::new("devices").join(stem(&peer));
         folder.extend((number > 0).then(|| number.to_string()));
         let (ca, IdentityFiles { cert, key }) = (folder.join(CA), IdentityFiles::new(&folder, "client"));
         let bundle = self.layout.node(self.name(link.ends[end]));
         for (from, to) in [(&device.ca, &ca), (&near.cert, &cert), (&near.key, &key)] {
-            self.unsaved.files.push((bundle.folder.join(to), keybraid_tls::read_pem(from)?));
+            self.unsaved.files.push((bundle.folder.join(to), keybraid_tls::read_key(from)?));
         }
         Ok(DeviceSettings {
             peer,

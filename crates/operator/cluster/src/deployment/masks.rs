@@ -1,6 +1,6 @@
 //! Each node's `mask.key`.
 //!
-//! A node's machines, and those that replace them, need the same. So it is derived from the CA's key if it can be, and any
+//! A node's machines, and those that replace them, need the same. So it is derived from the CA's key if the directory has that in a file, and any
 //! copy of the directory then makes the same. No other node may have it, whether that took the same number in a race or is in
 //! another network under the same CA. Release 0.3.0 did not see to that, so its nodes get a `second-mask.key` too.
 
@@ -29,7 +29,10 @@ impl Deployment {
     /// One that is in a new machine's folder was derived for a node that lost a race.
     pub(super) fn stray_mask(&self, machine: &str) -> Option<PathBuf> {
         let path = self.layout.node(machine).mask_key();
-        (self.authority.is_some() && self.edition().is_some() && path.exists()).then_some(path)
+        (self.authority.as_ref().and_then(Authority::secret).is_some()
+            && self.edition().is_some()
+            && path.exists())
+        .then_some(path)
     }
 
     /// Those of the machines that another directory has added.
@@ -58,10 +61,10 @@ impl Deployment {
 
     pub(super) fn give_masks(&self, change: &mut Transaction, machine: MachineId) {
         let (node, bundles) = (machine.node, [machine, machine.partner()].map(|it| self.bundle(it)));
-        let mut give = |[own, partners]: [PathBuf; 2], derive: &dyn Fn(&Authority) -> String| {
+        let mut give = |[own, partners]: [PathBuf; 2], derive: &dyn Fn(&[u8]) -> String| {
             if !change.will_exist(&own) {
                 let drawn = || hex::encode(rand::random::<[u8; 32]>());
-                let made = self.authority.as_ref().map_or_else(drawn, derive);
+                let made = self.authority.as_ref().and_then(Authority::secret).map_or_else(drawn, derive);
                 let text = change.read(&partners).unwrap_or(made.into());
                 change.write(own, text);
             }
@@ -73,12 +76,12 @@ impl Deployment {
     }
 }
 
-pub(crate) fn derived_mask(ca: &Authority, inventory: &Inventory, node: NodeId) -> String {
+pub(crate) fn derived_mask(ca: &[u8], inventory: &Inventory, node: NodeId) -> String {
     salted_mask(ca, node, inventory.nodes[node.index()].mask_salt.as_deref())
 }
 
-pub(crate) fn salted_mask(ca: &Authority, node: NodeId, salt: Option<&str>) -> String {
+pub(crate) fn salted_mask(ca: &[u8], node: NodeId, salt: Option<&str>) -> String {
     let label =
         format!("keybraid mask of node {}{}", node.0, salt.map_or(String::new(), |it| format!(" {it}")));
-    hex::encode(Mixer::extract(&label, ca.pem().key.as_bytes()).0.as_slice())
+    hex::encode(Mixer::extract(&label, ca).0.as_slice())
 }

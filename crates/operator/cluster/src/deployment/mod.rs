@@ -33,6 +33,7 @@ mod size;
 mod skip_callers;
 mod spelling;
 mod standbys;
+mod tokens;
 mod withdrawals;
 mod witnesses;
 
@@ -182,6 +183,8 @@ struct Unsaved {
     vouched: BTreeSet<String>,
     trust: Option<Trust>,
     renewed_in_place: BTreeMap<MachineId, Identity>,
+    /// The machines that said that their key is in a token.
+    in_tokens: BTreeSet<MachineId>,
     /// What the machines said, if they were asked.
     in_use: BTreeMap<MachineId, CertificatesReport>,
     /// A line for each holder whom the edit may cut off.
@@ -305,7 +308,7 @@ impl Deployment {
 
     pub(crate) fn load_authority(layout: &Layout) -> Result<Option<Authority>> {
         let ca = layout.authority();
-        Ok(ca.key.exists().then(|| Authority::load(&ca.cert, &ca.key)).transpose()?)
+        Ok(ca.key.exists().then(|| Authority::reopen(&ca.cert, &ca.key)).transpose()?)
     }
 
     fn assemble(

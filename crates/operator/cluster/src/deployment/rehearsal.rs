@@ -9,7 +9,7 @@ use keybraid_config::{
     Loaded, MapLink, MapNode, NetworkMap, NodeSettings, STANDBY_SUFFIX, Update, sha256_hex,
 };
 use keybraid_core::MachineId;
-use keybraid_tls::{Authority, Pem, Role};
+use keybraid_tls::{Authority, Pem, Role, is_uri, uri_in};
 use rayon::prelude::*;
 
 use super::{Deployment, Records};
@@ -71,7 +71,9 @@ fn own_files(
     stand_in: &Authority,
     ca: &str,
 ) -> Result<Update> {
-    let read = |path: &Path| change.read(&bundle.folder.join(path)).filter(|_| files::descends(path));
+    // A token is its machine's, and a colleague may have chosen its URI.
+    let in_file = |path: &Path| change.read(path).filter(|text| !is_uri(text));
+    let read = |path: &Path| in_file(&bundle.folder.join(path)).filter(|_| files::descends(path));
     let mut device_files = BTreeMap::new();
     // By certificate, since a node tells two devices apart by it.
     let mut identities = BTreeMap::<String, [PathBuf; 2]>::new();
@@ -102,10 +104,13 @@ fn own_files(
         identities.insert(name, [cert.clone(), key.clone()]);
     }
     let identity = bundle.identity();
-    let own = match change.read(&identity.cert).zip(change.read(&identity.key)) {
+    let own = match change.read(&identity.cert).zip(in_file(&identity.key)) {
         Some((cert, key)) => Pem { cert: cert.to_string(), key },
         None => stand_in.issue(Role::Node, &settings.name, &[])?,
     };
+    if uri_in(&settings.key).is_some() {
+        settings.key = "stand-in.key".into();
+    }
     let (settings, cert, key) = (Some(settings.to_text()?), Some(own.cert), Some(own.key.to_string()));
     Ok(Update { settings, cert, key, device_files, ..Update::default() })
 }

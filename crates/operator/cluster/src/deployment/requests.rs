@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keybraid_core::{MachineId, NodeId};
-use keybraid_tls::{Identity, KeyKind, Role, SigningRequest, Trust, key_id, next_key_path, read_pem};
+use keybraid_tls::{
+    Identity, KeyKind, Role, SigningRequest, Trust, key_id, next_key_path, read_key, read_pem,
+};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
@@ -65,11 +67,20 @@ impl Deployment {
         let write = |holder| {
             let (files, subject) = (self.request_files(holder), self.subject(holder));
             // The CA may already have a request for the key that waits.
-            let key = if files.key.exists() { read_pem(&files.key)? } else { kind.generate()? };
+            let waiting = files.key.exists().then(|| read_pem(&files.key)).transpose()?;
+            let key = waiting.or_else(|| self.uri_of(holder)).map_or_else(|| kind.generate(), Ok)?;
             let request = SigningRequest::write(&key, subject.role, &subject.name, &subject.hosts())?;
             Ok([(files.key, key), (files.cert, request.into())])
         };
-        let written: Vec<_> = holders.par_iter().map(write).collect::<Result<_>>()?;
+        let (elsewhere, holders): (Vec<_>, Vec<_>) =
+            holders.iter().partition(|it| self.is_in_machines_token(it));
+        for holder in elsewhere {
+            tracing::warn!(
+                "{} has its key in a token, so run `keybraid request` on its machine",
+                self.describe(holder)
+            );
+        }
+        let written: Vec<_> = holders.into_par_iter().map(write).collect::<Result<_>>()?;
         self.unsaved.files.extend(written.into_iter().flatten());
         Ok(())
     }
@@ -109,7 +120,7 @@ impl Deployment {
         is_backdated: bool,
     ) -> Result<Vec<String>> {
         ensure!(key.is_none() || files.len() == 1, "a key goes with one certificate");
-        let (trust, key) = (self.trust()?, key.map(read_pem).transpose()?);
+        let (trust, key) = (self.trust()?, key.map(read_key).transpose()?);
         let (mut installed, dead) = (Vec::new(), self.dead_keys());
         for file in files {
             let text = read_pem(file)?;

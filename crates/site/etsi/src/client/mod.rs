@@ -157,7 +157,7 @@ impl Endpoint {
         let probes = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER);
         SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
         let handshake = TlsConnector::from(self.tls.clone()).connect(self.server_name.clone(), tcp);
-        let stream = Box::new(Box::pin(handshake).await?);
+        let stream = Box::new(keybraid_tls::handshake(Box::pin(handshake)).await?);
         Ok(Connection {
             stream,
             authority: self.authority.clone(),

@@ -9,7 +9,7 @@ use keybraid_node::command::{self, Allocator, Args, Process};
 static ALLOCATOR: Allocator = Allocator {};
 
 #[derive(Parser)]
-#[command(name = "keybraidd", version)]
+#[command(name = "keybraidd", version = command::VERSION)]
 struct Cli {
     #[command(flatten)]
     node: Args,
