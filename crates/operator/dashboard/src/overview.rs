@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
-use keybraid_config::admin_api::{RefusedPairs, StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
+use keybraid_config::admin_api::{RefusedPairs, StatusReport};
 use keybraid_config::{MapLink, MapNode, NetworkMap};
 use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, NodeId, Refusal, Role};
+use keybraid_history::timings::{Counts, Histogram, quantile_ms};
 use serde::Serialize;
 
 use crate::advice::{self, Trouble};
@@ -369,27 +370,14 @@ impl Totals {
 }
 
 impl Waits {
-    fn new<'a>(
-        spans: impl Iterator<Item = Span<'a>>,
-        of: fn(&StatusReport) -> &WaitHistogram,
-    ) -> Option<Self> {
-        let mut counts = WaitHistogram::default().counts;
+    fn new<'a>(spans: impl Iterator<Item = Span<'a>>, of: fn(&StatusReport) -> &Histogram) -> Option<Self> {
+        let mut counts = Counts::default();
         for Span { old, new } in spans {
             for (bucket, count) in counts.iter_mut().enumerate() {
                 *count += of(new).counts[bucket].saturating_sub(of(old).counts[bucket]);
             }
         }
-        let total: u64 = counts.iter().sum();
-        let quantile = |share: f64| {
-            let (mut rank, mut low) = (share * total as f64, 0.0);
-            for (count, high) in counts.map(|count| count as f64).into_iter().zip(WAIT_BOUNDS_MS) {
-                if rank <= count {
-                    return low + (high - low) * rank / count;
-                }
-                (rank, low) = (rank - count, high);
-            }
-            low
-        };
-        (total > 0).then(|| Self { p50: quantile(0.5), p99: quantile(0.99), p999: quantile(0.999) })
+        let quantile = |share| quantile_ms(&counts, share);
+        Some(Self { p50: quantile(0.5)?, p99: quantile(0.99)?, p999: quantile(0.999)? })
     }
 }

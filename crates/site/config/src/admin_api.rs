@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keybraid_core::{AppName, Holding, NodeId, NodeStatus, Priority, Refusal};
+use keybraid_history::timings::{Histogram, Timings};
 use serde::{Deserialize, Serialize};
 
 use crate::Head;
@@ -61,6 +62,8 @@ pub const LEAVE_PATH: &str = "/admin/v1/leave";
 pub const LEAVING_LASTS: Duration = Duration::from_secs(10);
 /// `POST` a machine's name: whether this one has just heard from it, or can reach it.
 pub const HEARS_PATH: &str = "/admin/v1/hears";
+/// `POST` a master and a slave: their [`Whereabouts`]. An auditor may call it.
+pub const WHEREABOUTS_PATH: &str = "/admin/v1/whereabouts";
 /// `GET`: [`Holdings`].
 pub const HOLDINGS_PATH: &str = "/admin/v1/holdings";
 /// `GET`, like the next two, also on `monitor_listen`: Prometheus text.
@@ -71,6 +74,8 @@ pub const HEALTH_PATH: &str = "/healthz";
 pub const READY_PATH: &str = "/readyz";
 /// For a balancer: 200 while the machine answers calls, even if it can issue no key.
 pub const SERVING_PATH: &str = "/servingz";
+/// For a rolling restart: 200 while the machine is ready, and is active or a standby whose disk is in step.
+pub const SYNCED_PATH: &str = "/syncedz";
 
 /// One step of a change that is too large for one request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -98,6 +103,15 @@ pub struct AuditAnswer {
     pub nodes: usize,
     #[serde(default)]
     pub has_partner: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// As they are enrolled, if their accents were written otherwise.
+    pub pair: [AppName; 2],
+    /// Where each is served now, if it is enrolled.
+    pub nodes: [Option<NodeId>; 2],
+    pub may_pair: bool,
 }
 
 /// What would go with a machine.
@@ -162,8 +176,14 @@ pub struct StatusReport {
     /// The name of every node that `status` mentions.
     pub names: BTreeMap<NodeId, String>,
     /// How long requests that were served with keys spent in this node, since it started.
-    pub enc_waits: WaitHistogram,
-    pub dec_waits: WaitHistogram,
+    pub enc_waits: Histogram,
+    pub dec_waits: Histogram,
+    /// Of the last ten seconds. `None` from release 0.4.0.
+    #[serde(default)]
+    pub timings: Option<Timings>,
+    /// The standby and the recorder that its replies wait for.
+    #[serde(default)]
+    pub backers: Vec<keybraid_core::MachineId>,
     pub api_connections: usize,
     pub peer_connections: usize,
     /// The machines that it means to hold a connection to, and has none to.
@@ -262,21 +282,4 @@ pub struct RefusedGroup {
     pub named: Vec<[AppName; 2]>,
     /// Since the last refusal.
     pub ago_s: f64,
-}
-
-/// The upper ends of all but the last of a [`WaitHistogram`]'s buckets.
-pub const WAIT_BOUNDS_MS: [f64; 12] = [0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0, 20.0, 50.0, 100.0, 200.0, 500.0];
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct WaitHistogram {
-    /// Not cumulative.
-    pub counts: [u64; WAIT_BOUNDS_MS.len() + 1],
-    pub sum_ms: f64,
-}
-
-impl WaitHistogram {
-    pub fn record(&mut self, wait_ms: f64) {
-        self.counts[WAIT_BOUNDS_MS.partition_point(|bound| *bound < wait_ms)] += 1;
-        self.sum_ms += wait_ms;
-    }
 }

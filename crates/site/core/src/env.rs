@@ -11,6 +11,7 @@ use crate::journal::Journal;
 use crate::outbox::Unsealed;
 use crate::tenure::Tenure;
 use crate::view::register::Memos;
+use crate::waiting::{Wait, WaitingFor};
 use crate::wire::AFTER_0_4;
 use crate::wire::Packet;
 use crate::{
@@ -40,6 +41,8 @@ pub(crate) struct Env {
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
     pub counters: Counters,
+    /// Kept only for a driver that takes them.
+    pub ended_waits: Option<Vec<crate::EndedWait>>,
     /// The nodes that have been asked for a sign of life since the machine last looked.
     pub probed: BTreeSet<NodeId>,
     /// The same, by a link. Key can go round those.
@@ -59,6 +62,34 @@ impl Counters {
     }
 }
 
+impl Wait {
+    pub fn go_on(&mut self, env: &mut Env, what: WaitingFor) {
+        if self.present.is_none_or(|(present, _)| present != what) {
+            self.end(env);
+            self.present = Some((what, env.now));
+        }
+    }
+
+    pub fn end(&mut self, env: &mut Env) {
+        if let Some((what, since)) = self.present.take() {
+            let totals = env.counters.waits.entry(what).or_default();
+            totals.count += 1;
+            totals.micros += env.now - since;
+            if let Some(ended) = env.ended_waits.as_mut().filter(|_| env.now > since) {
+                ended.push((self.call, what, env.now - since));
+            }
+        }
+    }
+
+    /// Its time is up.
+    pub fn give_up(&mut self, env: &mut Env, what: WaitingFor) -> Refusal {
+        self.go_on(env, what);
+        self.end(env);
+        env.counters.waits.entry(what).or_default().overdue += 1;
+        what.refusal()
+    }
+}
+
 impl Env {
     pub fn new(config: Config, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
         Self {
@@ -73,6 +104,7 @@ impl Env {
             out: Vec::new(),
             alarms: BTreeSet::new(),
             counters: Counters::default(),
+            ended_waits: None,
             probed: BTreeSet::new(),
             probed_by_links: BTreeSet::new(),
             wake: Micros::MAX,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Micros, Refusal};
+use crate::{Micros, Refusal, RequestId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -56,32 +56,19 @@ pub struct WaitTotals {
 
 pub type Waits = std::collections::BTreeMap<WaitingFor, WaitTotals>;
 
+/// A wait of one call that has ended, and how long it took.
+pub type EndedWait = (RequestId, WaitingFor, Micros);
+
 /// What one call is waiting for, if anything, and since when.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Wait(Option<(WaitingFor, Micros)>);
+#[derive(Clone, Copy)]
+pub(crate) struct Wait {
+    pub call: RequestId,
+    pub present: Option<(WaitingFor, Micros)>,
+}
 
 impl Wait {
-    pub fn go_on(&mut self, waits: &mut Waits, now: Micros, what: WaitingFor) {
-        if self.0.is_none_or(|(present, _)| present != what) {
-            self.end(waits, now);
-            self.0 = Some((what, now));
-        }
-    }
-
-    pub fn end(&mut self, waits: &mut Waits, now: Micros) {
-        if let Some((what, since)) = self.0.take() {
-            let totals = waits.entry(what).or_default();
-            totals.count += 1;
-            totals.micros += now - since;
-        }
-    }
-
-    /// Its time is up.
-    pub fn give_up(&mut self, waits: &mut Waits, now: Micros, what: WaitingFor) -> Refusal {
-        self.go_on(waits, now, what);
-        self.end(waits, now);
-        waits.entry(what).or_default().overdue += 1;
-        what.refusal()
+    pub fn of(call: RequestId) -> Self {
+        Self { call, present: None }
     }
 }
 

@@ -7,6 +7,7 @@
 mod book;
 mod sheet;
 mod tally;
+pub mod timings;
 
 pub use book::{Book, Page};
 pub use sheet::*;

@@ -19,6 +19,8 @@ pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
 pub const HISTORY_PROTOCOL: &[u8] = b"keybraid-history/1";
 /// Likewise, to have a witness keep where the dialler's audit trail ends.
 pub const TIPS_PROTOCOL: &[u8] = b"keybraid-tips/1";
+/// Likewise, to time the line. Each byte is answered with the Unix time in microseconds, as a little-endian `u64`.
+pub const PING_PROTOCOL: &[u8] = b"keybraid-ping/1";
 /// A TLS application protocol that release 0.4.0 lacks. Nothing follows the handshake.
 pub const UPGRADED_PROTOCOL: &[u8] = b"keybraid-upgraded/1";
 
@@ -54,6 +56,28 @@ pub async fn agree_within(
     Err(Error::new(ErrorKind::InvalidData, cause))
 }
 
+/// A message for the connection itself, which times its round trips. No message of the core begins as it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// Microseconds by the sender's clock.
+    pub sent: u64,
+    /// The `sent` of the last stamp that the sender has had, plus the time since that came. Otherwise 0.
+    pub echo: u64,
+}
+
+impl Stamp {
+    const START: [u8; 2] = [0xff; 2];
+
+    pub fn encode(self) -> Vec<u8> {
+        [&Self::START[..], &self.sent.to_le_bytes(), &self.echo.to_le_bytes()].concat()
+    }
+
+    pub fn decode(message: &[u8]) -> Option<Self> {
+        let (sent, echo) = message.strip_prefix(&Self::START)?.split_first_chunk()?;
+        Some(Self { sent: u64::from_le_bytes(*sent), echo: u64::from_le_bytes(echo.try_into().ok()?) })
+    }
+}
+
 /// Appends a message to bytes that are about to be written.
 pub fn push_frame(buffer: &mut Vec<u8>, message: &[u8]) {
     buffer.extend((message.len() as u32).to_le_bytes());
@@ -70,4 +94,19 @@ pub async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>
     let mut message = vec![0; length];
     stream.read_exact(&mut message).await?;
     Ok(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stamp_keeps_its_form_and_no_other_length_is_one() {
+        let (stamp, golden) = (Stamp { sent: 1, echo: 0x0302 }, "ffff01000000000000000203000000000000");
+        assert_eq!(
+            (hex::encode(stamp.encode()), Stamp::decode(&stamp.encode())),
+            (golden.into(), Some(stamp))
+        );
+        assert!((0..40).all(|length| Stamp::decode(&vec![0xff; length]).is_some() == (length == 18)));
+    }
 }

@@ -1,7 +1,8 @@
 //! A status report in Prometheus's text format.
 
-use keybraid_config::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
+use keybraid_config::admin_api::StatusReport;
 use keybraid_core::{AlarmSubject, LinkEnds, LinkStatus, Refusal, Role, StockStatus, WaitTotals};
+use keybraid_history::timings::{self, BOUNDS_MS, Timings};
 use num_traits::AsPrimitive;
 use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
@@ -19,7 +20,7 @@ const REFUSALS: [Refusal; 7] = [
 
 const ROLES: [Role; 5] = [Role::Active, Role::Standby, Role::CatchingUp, Role::Waiting, Role::Replaced];
 
-pub fn render(report: &StatusReport) -> String {
+pub fn render(report: &StatusReport, timings: &Timings) -> String {
     let mut page = Page::default();
     let (status, counters) = (&report.status, &report.status.counters);
     let name = |node| report.names.get(&node).map_or("", String::as_str);
@@ -171,16 +172,45 @@ pub fn render(report: &StatusReport) -> String {
     let help = "Enrolled applications that keep getting 401 here.";
     page.single("shut_out_applications", help, report.refused.shut_out.len());
 
-    page.family_of(MetricType::HISTOGRAM, "wait_seconds", "Time that served requests spent in this node.");
-    for (call, waits) in [("enc_keys", &report.enc_waits), ("dec_keys", &report.dec_waits)] {
-        page.metric(&[("call", call)]).set_histogram(histogram(waits));
-    }
+    add_timings(&mut page, timings);
     page.text()
 }
 
-fn histogram(waits: &WaitHistogram) -> Histogram {
+fn add_timings(page: &mut Page, timings: &Timings) {
+    let calls = [("enc_keys", &timings.enc_keys), ("dec_keys", &timings.dec_keys)];
+    page.family_of(MetricType::HISTOGRAM, "wait_seconds", "Time that served requests spent in this node.");
+    for (call, it) in calls {
+        page.metric(&[("call", call)]).set_histogram(histogram(&it.served));
+    }
+    let help = "Time that calls spent in each stage. Those `passed_on` came from the partner.";
+    page.family_of(MetricType::HISTOGRAM, "call_stage_seconds", help);
+    for (call, stages) in
+        calls.map(|(call, it)| (call, &it.stages)).into_iter().chain([("passed_on", &timings.passed_on)])
+    {
+        for (stage, times) in stages {
+            page.metric(&[("call", call), ("stage", &stage.to_string())]).set_histogram(histogram(times));
+        }
+    }
+    for (family, help, times) in [
+        ("sync_seconds", "Time that this machine's disk took over each commit.", &timings.syncs),
+        ("wake_lateness_seconds", "How long after its timer the engine ran.", &timings.wakes),
+    ] {
+        page.family_of(MetricType::HISTOGRAM, family, help);
+        page.metric(&[]).set_histogram(histogram(times));
+    }
+    let help = "Round trips to the partner, to each witness, and to all others as `*`.";
+    page.family_of(MetricType::HISTOGRAM, "round_trip_seconds", help);
+    for (to, times) in &timings.round_trips {
+        page.metric(&[("to", to)]).set_histogram(histogram(times));
+    }
+    page.family("backed_seconds_total", "Time for which replies waited for that standby or recorder.");
+    timings.backed_by.iter().for_each(|(by, ms)| page.sample(&[("by", by)], *ms as f64 / 1000.0));
+    page.single("cpu_seconds_total", "CPU time that the process has used.", timings.cpu_ms / 1000.0);
+}
+
+fn histogram(waits: &timings::Histogram) -> Histogram {
     let mut total = 0;
-    let buckets = WAIT_BOUNDS_MS.iter().zip(waits.counts).map(|(ms, count)| {
+    let buckets = BOUNDS_MS.iter().zip(waits.counts).map(|(ms, count)| {
         total += count;
         let mut bucket = Bucket::default();
         bucket.set_upper_bound(ms / 1000.0);

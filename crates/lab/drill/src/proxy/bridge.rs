@@ -193,7 +193,7 @@ impl Shared {
         let frames = futures_util::stream::unfold(input, |mut input| async move {
             let bytes = read_frame(&mut input).await.ok()?;
             let frame = self.pass(&bytes, from, to);
-            if from.node != to.node {
+            if from.node != to.node && keybraid_node::framing::Stamp::decode(&bytes).is_none() {
                 self.journal.push(Recorded { from: from.node, to: to.node, bytes });
             }
             Some((frame, input))

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
-use keybraid_config::admin_api::{RefusedGroup, RefusedPairs, StatusReport, WaitHistogram};
+use keybraid_config::admin_api::{RefusedGroup, RefusedPairs, StatusReport};
 use keybraid_config::{Application, MapLink, MapNode, NetworkMap};
 use keybraid_core::*;
 use keybraid_dashboard::Source;
+use keybraid_history::timings::Histogram;
 use keybraid_model::LinkFault;
 use tokio::time::Instant;
 
@@ -106,7 +107,7 @@ impl Ring {
         let alarm = cut.map(|ends| Alarm { kind: AlarmKind::NoKey, about: AlarmSubject::Link(ends) });
         let unheard = (state.waiting == Some(id))
             .then_some(Alarm { kind: AlarmKind::NoWitnesses, about: AlarmSubject::Node(id) });
-        let mut enc_waits = WaitHistogram::default();
+        let mut enc_waits = Histogram::default();
         // From 1 to 2 ms, and over 500 ms.
         (enc_waits.counts[4], enc_waits.counts[12]) = (total(995.0), total(5.0));
         let refusals = BTreeMap::from([(Refusal::Shortage, total(10.0))]);
@@ -140,7 +141,9 @@ impl Ring {
             },
             names: BTreeMap::new(),
             enc_waits,
-            dec_waits: WaitHistogram::default(),
+            dec_waits: Histogram::default(),
+            timings: None,
+            backers: Vec::new(),
             api_connections: 0,
             issued_bytes: total(100.0),
             refused: RefusedPairs { pairs: groups.len(), groups, ..Default::default() },

@@ -8,9 +8,11 @@ use std::ops::Bound::{Excluded, Unbounded};
 use super::api::Action;
 use super::messages::Call;
 use super::port::Port;
+use super::{Machine, State};
 use crate::env::STARVED_SLACK;
 use crate::{
-    Denied, IssueRequest, MILLISECOND, Micros, Output, Progress, Refusal, RequestId, SECOND, Served,
+    Denied, EndedWait, IssueRequest, MILLISECOND, Micros, Node, Output, Progress, Refusal, RequestId, SECOND,
+    Served,
 };
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
@@ -32,6 +34,14 @@ pub(super) struct Calls {
     serving_since: Micros,
     /// Those that this machine has refused, and not its node.
     pub refused: BTreeMap<Refusal, u64>,
+}
+
+impl Machine {
+    /// As [`Node::take_ended_waits`]. A call that the partner has passed on has a number that the driver never gave.
+    pub fn take_ended_waits(&mut self) -> impl Iterator<Item = EndedWait> {
+        let node = if let State::Active(active) = &mut self.state { active.node.as_mut() } else { None };
+        node.into_iter().flat_map(Node::take_ended_waits)
+    }
 }
 
 impl Calls {

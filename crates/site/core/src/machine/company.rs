@@ -1,9 +1,16 @@
-//! Who else may be answering this node's applications.
+//! Who else may be answering this node's applications, or has a part in each answer.
 
-use super::{Machine, State};
+use super::{Machine, MachineId, State};
 use crate::Company;
 
 impl Machine {
+    /// The standby and the recorder that its replies wait for, while it runs the node.
+    pub fn backers(&self) -> Vec<MachineId> {
+        let State::Active(active) = &self.state else { return Vec::new() };
+        let standby = active.standbys_run().map(|_| self.parts.port.me().partner());
+        standby.into_iter().chain(self.parts.election.view().recorders.member.map(|it| it.machine)).collect()
+    }
+
     /// `None` while it has no role.
     pub fn company(&self) -> Option<Company> {
         let (partner, term) = match &self.state {

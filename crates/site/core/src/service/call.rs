@@ -73,7 +73,7 @@ impl Step {
 
 impl Call {
     pub fn new(id: RequestId, deadline: Micros, stage: Stage) -> Self {
-        Self { id, deadline, wait: Wait::default(), stage }
+        Self { id, deadline, wait: Wait::of(id), stage }
     }
 }
 

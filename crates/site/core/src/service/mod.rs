@@ -57,9 +57,9 @@ impl Service {
     }
 
     pub fn issue(&mut self, env: &mut Env, id: RequestId, mut request: IssueRequest) {
-        let (arrived, mut wait) = (env.now, Wait::default());
+        let (arrived, mut wait) = (env.now, Wait::of(id));
         if request.queued >= LONGEST_QUEUE {
-            let refusal = wait.give_up(&mut env.counters.waits, arrived, WaitingFor::Processor);
+            let refusal = wait.give_up(env, WaitingFor::Processor);
             return env.refuse(id, refusal);
         }
         if self.allowances.cover(&env.config.topology.guarantees, (env.me(), env.now), id, &request) {
@@ -120,7 +120,7 @@ impl Service {
         while let Some(event) = stocks.next_event() {
             match event {
                 StockEvent::Filled(mut order, ids, served) => {
-                    order.wait.end(&mut env.counters.waits, env.now);
+                    order.wait.end(env);
                     let Order { id, deadline, ref request, .. } = order;
                     if env.tenure.has_standby() && request.slave_node == env.me() {
                         self.covered.push_back((served.hold(()), order.clone(), ids.clone()));
@@ -137,7 +137,7 @@ impl Service {
                     self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));
                 }
                 StockEvent::Refused(id, mut wait, refusal) => {
-                    wait.end(&mut env.counters.waits, env.now);
+                    wait.end(env);
                     self.allowances.refund(id);
                     env.refuse(id, refusal);
                 }
@@ -174,7 +174,7 @@ impl Service {
             }
             Step::Ordered => {}
         }
-        call.wait.end(&mut env.counters.waits, env.now);
+        call.wait.end(env);
     }
 
     /// Keeps the call for another look, by `timer` at the latest. Without time or room, it is refused.
@@ -187,12 +187,12 @@ impl Service {
             _ => (call.deadline, self.table.has_room(what)),
         };
         if env.now < last_look && has_room {
-            call.wait.go_on(&mut env.counters.waits, env.now, what);
+            call.wait.go_on(env, what);
             return self.table.push(env, what, call, timer.min(last_look));
         }
         self.overdue.keep(env, call.stage).inspect(|stage| stage.withdraw(env, stocks));
         self.queues.leave(call.id);
-        let refusal = call.wait.give_up(&mut env.counters.waits, env.now, what);
+        let refusal = call.wait.give_up(env, what);
         self.allowances.refund(call.id);
         env.refuse(call.id, refusal);
     }
@@ -215,7 +215,7 @@ impl Service {
 
     /// It pauses first, so that its deadline ends one that keeps coming back.
     fn start_again(&mut self, env: &mut Env, stocks: &mut Stocks, mut order: Order) {
-        order.wait.end(&mut env.counters.waits, env.now);
+        order.wait.end(env);
         self.queues.leave(order.id);
         self.keep(env, stocks, order.into(), WaitingFor::Answer, env.now + MILLISECOND);
     }

@@ -8,13 +8,14 @@ use keybraid_config::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
     CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HEARS_PATH, HOLDINGS_PATH,
     LEAVE_PATH, METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH,
-    STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH,
-    Update, Upload,
+    STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, SYNCED_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
+    UPLOAD_PATH, Update, Upload, WHEREABOUTS_PATH,
 };
 use keybraid_config::{Act, Order, Refused, SharedFile, Vouched};
 use keybraid_core::MachineId;
 use keybraid_core::{Event, Input, NodeId, Side};
 use keybraid_history::HISTORY_PATH;
+use keybraid_history::timings::TIMINGS_PATH;
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
 use keybraid_store::audit::{self, Caller};
 use keybraid_store::{AuditReader, ExportQuery};
@@ -37,8 +38,13 @@ impl Api {
         // Whatever is added later is for operators alone, unless it is listed here.
         let only_reads = matches!(
             (method, path),
-            (&Method::GET, STATUS_PATH | METRICS_PATH | HEALTH_PATH | READY_PATH | SERVING_PATH)
-                | (&Method::POST, AUDIT_PATH | AUDIT_EXPORT_PATH | HISTORY_PATH)
+            (
+                &Method::GET,
+                STATUS_PATH | METRICS_PATH | HEALTH_PATH | READY_PATH | SERVING_PATH | SYNCED_PATH
+            ) | (
+                &Method::POST,
+                AUDIT_PATH | AUDIT_EXPORT_PATH | HISTORY_PATH | TIMINGS_PATH | WHEREABOUTS_PATH
+            )
         );
         let config = self.config();
         let admitted =
@@ -54,10 +60,12 @@ impl Api {
             refusal(refused)
         };
         match (method, path) {
-            (&Method::GET, STATUS_PATH) => {
-                let mut report = self.status().await?;
-                self.read_book_into(&mut report.gateway).await;
-                Ok(response::json(StatusCode::OK, &report))
+            (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.full_status().await?)),
+            (&Method::POST, TIMINGS_PATH) => {
+                Ok(response::json(StatusCode::OK, &self.engine.meter.answer(&json_body(&request)?)))
+            }
+            (&Method::POST, WHEREABOUTS_PATH) => {
+                Ok(response::json(StatusCode::OK, &self.keys.whereabouts(json_body(&request)?)))
             }
             (&Method::GET, RELEASE_PATH) => Ok(response::json(
                 StatusCode::OK,

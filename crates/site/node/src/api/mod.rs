@@ -137,7 +137,7 @@ impl Api {
             Some("gateway") => {
                 Box::pin(self.serve_errand(&caller, request)).await.unwrap_or_else(Response::from)
             }
-            Some("admin" | "metrics" | "healthz" | "readyz" | "servingz") => {
+            Some("admin" | "metrics" | "healthz" | "readyz" | "servingz" | "syncedz") => {
                 Box::pin(self.serve_operator(&caller, request)).await.unwrap_or_else(Response::from)
             }
             _ => HttpError::new(StatusCode::NOT_FOUND, "no such path").into(),

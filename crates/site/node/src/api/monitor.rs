@@ -10,8 +10,10 @@ use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use keybraid_config::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, StatusReport};
-use keybraid_core::{Alarm, AlarmKind, AlarmSubject};
+use keybraid_config::admin_api::{
+    HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, SYNCED_PATH, StatusReport,
+};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Role};
 use keybraid_https::{HttpError, StatusCode, Strangers};
 
 use super::Api;
@@ -64,9 +66,20 @@ impl Api {
         })
     }
 
+    /// With what only an operator's status has.
+    pub(super) async fn full_status(&self) -> Result<StatusReport, HttpError> {
+        let mut report = self.status().await?;
+        self.read_book_into(&mut report.gateway).await;
+        let (meter, whole_run) = (&self.engine.meter, self.engine.meter.whole_run());
+        let (enc_waits, dec_waits) = (whole_run.enc_keys.served, whole_run.dec_keys.served);
+        Ok(StatusReport { enc_waits, dec_waits, timings: Some(meter.latest()), ..report })
+    }
+
     pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), HttpError> {
         Ok(match path {
-            METRICS_PATH => (StatusCode::OK, metrics::render(&self.status().await?)),
+            METRICS_PATH => {
+                (StatusCode::OK, metrics::render(&self.status().await?, &self.engine.meter.whole_run()))
+            }
             HEALTH_PATH => self.status().await.map(|_| (StatusCode::OK, "running\n".into()))?,
             READY_PATH => match self.status().await? {
                 it if !it.status.ready => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
@@ -77,6 +90,15 @@ impl Api {
                 (StatusCode::OK, "serving\n".into())
             }
             SERVING_PATH => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
+            SYNCED_PATH => match self.status().await? {
+                it if it.status.ready
+                    && !it.is_copying_trail
+                    && [Role::Active, Role::Standby].contains(&it.status.machine.role) =>
+                {
+                    (StatusCode::OK, "in step\n".into())
+                }
+                _ => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
+            },
             _ => return Err(HttpError::new(StatusCode::NOT_FOUND, "no such path")),
         })
     }

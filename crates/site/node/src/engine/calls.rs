@@ -1,20 +1,22 @@
 //! The requests for keys that the core has yet to answer. It answers each by its deadline, whatever the disk does.
 
+use std::time::Duration;
+
 use hashbrown::HashMap;
-use keybraid_config::admin_api::WaitHistogram;
-use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, RetryToken, Served};
-use tokio::sync::oneshot;
+use keybraid_core::{Denied, EndedWait, Input, Micros, Refusal, RequestId, RetryToken, Served};
+use keybraid_history::timings::Stage;
 
-use super::handle::{Answer, EngineHandle, Event, KeyRequest};
+use super::handle::{Caller, EngineHandle, Event, KeyRequest};
 use super::receipt::Receipt;
-
-const OVERLOADED: Denied = Denied::Refused(Refusal::Overloaded);
+use crate::timings::{Meter, stage_of};
 
 struct Waiting {
     since: Micros,
+    /// The time that it had spent at this machine by then.
+    earlier: Micros,
     collects: bool,
     retry: Option<RetryToken>,
-    caller: oneshot::Sender<Answer>,
+    caller: Caller,
 }
 
 #[derive(Default)]
@@ -24,34 +26,37 @@ pub struct Calls {
     /// Refusals that the core does not know of.
     pub overloaded: u64,
     pub issued_bytes: u64,
-    pub enc_waits: WaitHistogram,
-    pub dec_waits: WaitHistogram,
 }
 
 impl Calls {
     /// Returns the input for the core, unless the call is refused. Slaves meet only a `limit` of 0, which refuses
     /// all: their keys are spent already, and connections bound their calls.
-    pub fn start(
-        &mut self,
-        now: Micros,
-        call: KeyRequest,
-        caller: oneshot::Sender<Answer>,
-        limit: usize,
-    ) -> Option<Input> {
+    pub fn start(&mut self, now: Micros, call: KeyRequest, caller: Caller, limit: usize) -> Option<Input> {
         let collects = matches!(call, KeyRequest::Collect(_));
         if limit == 0 || !collects && self.waiting.len() >= limit {
             self.overloaded += 1;
-            let _ = caller.send(Err(OVERLOADED));
+            caller.refuse(Refusal::Overloaded);
             return None;
         }
         self.started += 1;
         let id = RequestId(self.started);
         let retry = if let KeyRequest::Collect(request) = &call { request.retry } else { None };
-        self.waiting.insert(id, Waiting { since: now, collects, retry, caller });
+        self.waiting
+            .insert(id, Waiting { since: now, earlier: caller.stages.micros(), collects, retry, caller });
         Some(match call {
             KeyRequest::Issue(request) => Input::Issue(id, request),
             KeyRequest::Collect(request) => Input::Collect(id, request),
         })
+    }
+
+    /// Call before the answers of the same turn.
+    pub fn note_waits(&mut self, ended: impl Iterator<Item = EndedWait>, meter: &Meter) {
+        for (request, what, micros) in ended {
+            match self.waiting.get_mut(&request) {
+                Some(waiting) => waiting.caller.stages.add(stage_of(what), micros),
+                None => meter.passed_on(stage_of(what), Duration::from_micros(micros)),
+            }
+        }
     }
 
     pub fn answer(
@@ -61,11 +66,16 @@ impl Calls {
         reply: Result<Served, Denied>,
         engine: &EngineHandle,
         is_finalised: bool,
+        has_partner: bool,
     ) {
-        let Some(Waiting { since, collects, retry, caller }) = self.waiting.remove(&request) else { return };
+        let Some(Waiting { since, earlier, collects, retry, mut caller }) = self.waiting.remove(&request)
+        else {
+            return;
+        };
+        // A machine with no partner holds a call only while its node is starting.
+        let outside = if has_partner { Stage::Partner } else { Stage::Takeover };
+        caller.stages.fill_up(outside, earlier + now - since);
         let answer = reply.map(|served| {
-            let waits = if collects { &mut self.dec_waits } else { &mut self.enc_waits };
-            waits.record((now - since) as f64 / 1000.0);
             if !collects {
                 self.issued_bytes += served.keys.iter().map(|(_, key)| key.len() as u64).sum::<u64>();
             }
@@ -75,8 +85,7 @@ impl Calls {
             });
             (served, Some(receipt))
         });
-        // If the caller has gone, dropping the receipt says so.
-        let _ = caller.send(answer);
+        caller.answer(answer);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -86,12 +95,21 @@ impl Calls {
 
 #[cfg(test)]
 mod tests {
-    use keybraid_core::{CollectRequest, IssueRequest, NodeId, Progress};
-    use tokio::sync::mpsc;
+    use keybraid_core::{CollectRequest, IssueRequest, NodeId, Progress, WaitingFor};
+    use keybraid_history::timings::Stages;
+    use tokio::sync::{mpsc, oneshot};
 
+    use super::super::handle::Answer;
     use super::*;
 
-    fn collect(calls: &mut Calls, now: Micros) -> (Option<Input>, oneshot::Receiver<Answer>) {
+    const OVERLOADED: Denied = Denied::Refused(Refusal::Overloaded);
+
+    fn engine(events: mpsc::UnboundedSender<Event>) -> EngineHandle {
+        let (moves, admission, busy_nodes, history, meter, company, first_needed_mask) = Default::default();
+        EngineHandle { events, moves, admission, busy_nodes, history, meter, company, first_needed_mask }
+    }
+
+    fn collect(calls: &mut Calls, now: Micros) -> (Option<Input>, oneshot::Receiver<(Answer, Stages)>) {
         let request = CollectRequest {
             master: "a".into(),
             slave: "b".into(),
@@ -100,7 +118,10 @@ mod tests {
             ..Default::default()
         };
         let (caller, answer) = oneshot::channel();
-        (calls.start(now, KeyRequest::Collect(request), caller, 1), answer)
+        (
+            calls.start(now, KeyRequest::Collect(request), Caller::new(caller, Duration::from_millis(1)), 1),
+            answer,
+        )
     }
 
     fn served() -> Result<Served, Denied> {
@@ -113,31 +134,28 @@ mod tests {
         let _first = collect(&mut calls, 0);
         let request = IssueRequest::new("a".into(), "b".into(), NodeId(1));
         let (caller, mut second) = oneshot::channel();
-        let input = calls.start(0, KeyRequest::Issue(request), caller, 1);
-        assert!(input.is_none() && matches!(second.try_recv(), Ok(Err(OVERLOADED))));
+        let input = calls.start(0, KeyRequest::Issue(request), Caller::new(caller, Duration::ZERO), 1);
+        assert!(input.is_none() && matches!(second.try_recv(), Ok((Err(OVERLOADED), _))));
         assert!(collect(&mut calls, 0).0.is_some());
     }
 
     #[test]
+    fn a_calls_stages_are_its_own_waits_and_the_rest_is_its_partners() {
+        let (mut calls, meter) = (Calls::default(), Meter::default());
+        let (_, mut answer) = collect(&mut calls, 5_000);
+        let waits = [(1, WaitingFor::Commit, 60_000), (1 << 63, WaitingFor::Key, 9_000)];
+        calls.note_waits(waits.into_iter().map(|(id, what, micros)| (RequestId(id), what, micros)), &meter);
+        calls.answer(67_000, RequestId(1), served(), &engine(mpsc::unbounded_channel().0), true, true);
+        assert_eq!(answer.try_recv().unwrap().1.to_string(), "queue=1.0 commit=60.0 partner=2.0");
+        assert_eq!(meter.whole_run().passed_on[&Stage::Key].sum_ms, 9.0);
+    }
+
+    #[test]
     fn keys_for_a_caller_that_left_are_reported_undelivered() {
-        let (engine, mut events) = mpsc::unbounded_channel();
+        let (sender, mut events) = mpsc::unbounded_channel();
         let mut calls = Calls::default();
         drop(collect(&mut calls, 0));
-        calls.answer(
-            1,
-            RequestId(1),
-            served(),
-            &EngineHandle {
-                moves: Default::default(),
-                admission: Default::default(),
-                events: engine,
-                busy_nodes: Default::default(),
-                history: Default::default(),
-                company: Default::default(),
-                first_needed_mask: Default::default(),
-            },
-            true,
-        );
+        calls.answer(1, RequestId(1), served(), &engine(sender), true, false);
         assert!(matches!(
             events.try_recv(),
             Ok(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))

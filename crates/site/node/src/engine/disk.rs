@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use keybraid_core::{Batch, COMMITS_IN_FLIGHT, Input};
 use keybraid_store::{Store, StoreError, audit};
 
 use super::handle::{DiskFailure, EngineHandle, Event};
+use crate::timings::Meter;
 
 pub enum Job {
     Commit(Batch),
@@ -39,6 +41,7 @@ struct Worker {
 
 struct Shared {
     store: Store,
+    meter: Meter,
     /// Held until the job that was taken has its place in the store's order.
     queue: Mutex<mpsc::Receiver<Job>>,
 }
@@ -48,7 +51,7 @@ const NO_PANIC: &str = "the disk's threads do not panic";
 impl Disk {
     pub fn start(store: Store, engine: EngineHandle) -> std::io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
-        let shared = Arc::new(Shared { store, queue: Mutex::new(queue) });
+        let shared = Arc::new(Shared { store, meter: engine.meter.clone(), queue: Mutex::new(queue) });
         let workers = (0..COMMITS_IN_FLIGHT).map(|_| Worker::start(shared.clone(), engine.clone()));
         Ok(Self { jobs, workers: workers.collect::<Result<_, _>>()? })
     }
@@ -92,7 +95,10 @@ impl Shared {
         let (store, queue) = (&self.store, self.queue.lock().expect(NO_PANIC));
         match queue.recv().expect("a job is queued before each waking") {
             Job::Commit(batch) => {
-                store.commit_overlapping(&batch, || drop(queue)).map(|()| Some(Event::Input(Input::Synced)))
+                let began = Instant::now();
+                store.commit_overlapping(&batch, || drop(queue))?;
+                self.meter.sync(began.elapsed());
+                Ok(Some(Event::Input(Input::Synced)))
             }
             Job::Load => store.records().map(|all| Some(Event::Machine(keybraid_core::Event::Loaded(all)))),
             Job::ReadTrail { time_ms, from } => {

@@ -11,11 +11,10 @@ use std::time::{Duration, Instant};
 
 use keybraid_config::{Loaded, MAX_EDITIONS};
 use keybraid_core::wire::{EditionsMessage, Packet};
-use keybraid_core::{Denied, Line, MILLISECOND, MachineId, Micros, NodeId, Refusal, Revocations};
-use tokio::sync::oneshot;
+use keybraid_core::{Line, MILLISECOND, MachineId, Micros, NodeId, Refusal, Revocations};
 
 use super::admission::FirstGreetings;
-use super::handle::{Answer, EngineHandle, Event, KeyRequest};
+use super::handle::{Caller, EngineHandle, Event, KeyRequest};
 use crate::peers::Peers;
 
 /// Counted from when the call came. It leaves time to serve it.
@@ -36,7 +35,7 @@ struct Ahead {
 struct Held {
     call: KeyRequest,
     came: Instant,
-    caller: oneshot::Sender<Answer>,
+    caller: Caller,
     engine: EngineHandle,
 }
 
@@ -107,13 +106,7 @@ impl Greetings {
     }
 
     /// The core refuses it afterwards if either name has been revoked meanwhile.
-    pub fn hold(
-        &mut self,
-        call: KeyRequest,
-        came: Instant,
-        caller: oneshot::Sender<Answer>,
-        engine: &EngineHandle,
-    ) {
+    pub fn hold(&mut self, call: KeyRequest, came: Instant, caller: Caller, engine: &EngineHandle) {
         self.held.push(Held { call, came, caller, engine: engine.clone() });
     }
 
@@ -132,7 +125,7 @@ impl Greetings {
             if !self.holds_up(&held.call) {
                 held.engine.send(Event::Call(held.call, held.came, held.caller));
             } else if held.came.elapsed() >= LONGEST_WAIT {
-                let _ = held.caller.send(Err(Denied::Refused(Refusal::CatchingUp)));
+                held.caller.refuse(Refusal::CatchingUp);
             } else {
                 self.held.push(held);
             }

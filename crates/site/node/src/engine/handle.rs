@@ -10,6 +10,7 @@ use keybraid_core::{
     AppName, CollectRequest, Denied, Glance, Grade, Input, IssueRequest, KeyId, MachineId, Micros, NodeId,
     Refusal, Served, Testimony,
 };
+use keybraid_history::timings::{Stage, Stages};
 use keybraid_https::Backlog;
 use keybraid_store::StoreError;
 use tokio::sync::{mpsc, oneshot};
@@ -18,6 +19,7 @@ use super::admission::Admission;
 use super::busy::BusyNodes;
 use super::receipt::Receipt;
 use crate::history::Notes;
+use crate::timings::Meter;
 
 const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
 
@@ -53,10 +55,33 @@ pub struct Doubt {
 /// Keys come with a receipt, which tells the core how far their reply gets.
 pub type Answer = Result<(Served, Option<Receipt>), Denied>;
 
+/// Whom a call's answer goes to, with the stages that it has passed so far.
+pub(super) struct Caller {
+    sender: oneshot::Sender<(Answer, Stages)>,
+    pub stages: Stages,
+}
+
+impl Caller {
+    pub fn new(sender: oneshot::Sender<(Answer, Stages)>, queued: Duration) -> Self {
+        let mut stages = Stages::default();
+        stages.add(Stage::Queue, queued.as_micros() as u64);
+        Self { sender, stages }
+    }
+
+    /// If the caller has gone, dropping the receipt says so.
+    pub fn answer(self, answer: Answer) {
+        let _ = self.sender.send((answer, self.stages));
+    }
+
+    pub fn refuse(self, refusal: Refusal) {
+        self.answer(Err(Denied::Refused(refusal)));
+    }
+}
+
 pub(super) enum Event {
     Input(Input),
     Machine(keybraid_core::Event),
-    Call(KeyRequest, Instant, oneshot::Sender<Answer>),
+    Call(KeyRequest, Instant, Caller),
     StockBytes(NodeId, Grade, [AppName; 2], oneshot::Sender<Option<u64>>),
     Doubt(Doubt, oneshot::Sender<bool>),
     Status(oneshot::Sender<StatusReport>),
@@ -82,6 +107,7 @@ pub struct EngineHandle {
     /// With those of the recoveries that the core has heard of.
     pub(crate) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
     pub history: Notes,
+    pub meter: Meter,
     pub admission: tokio::sync::watch::Sender<Admission>,
     /// With when it last changed.
     pub company: tokio::sync::watch::Sender<Option<(keybraid_core::Company, Instant)>>,
@@ -118,9 +144,17 @@ impl EngineHandle {
     /// Its deadline counts from when it `came` to this machine.
     pub async fn call(&self, call: KeyRequest, came: Instant) -> Answer {
         let before = self.admission();
-        let answer = self.ask(|sender| Event::Call(call, came, sender)).await;
-        let answer = answer.filter(|_| self.admission().has_held_since(before));
-        answer.unwrap_or(Err(Denied::Refused(Refusal::CatchingUp)))
+        let (names, is_slave) = match &call {
+            KeyRequest::Issue(it) => ([it.master.clone(), it.slave.clone()], false),
+            KeyRequest::Collect(it) => ([it.master.clone(), it.slave.clone()], true),
+        };
+        let answer = self.ask(|sender| Event::Call(call, came, Caller::new(sender, came.elapsed()))).await;
+        let Some((answer, mut stages)) = answer.filter(|_| self.admission().has_held_since(before)) else {
+            return Err(Denied::Refused(Refusal::CatchingUp));
+        };
+        stages.fill_up(Stage::Reply, came.elapsed().as_micros() as u64);
+        self.meter.call(names, is_slave, answer.is_ok(), stages);
+        answer
     }
 
     /// Also warns the core that a request for this stock is likely. `None` if this machine has no role.
@@ -217,6 +251,7 @@ mod tests {
             events: mpsc::unbounded_channel().0,
             busy_nodes: Arc::default(),
             history: Notes::default(),
+            meter: Meter::default(),
             admission: Default::default(),
             company: Default::default(),
             first_needed_mask: Default::default(),

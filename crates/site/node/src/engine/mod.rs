@@ -26,9 +26,10 @@ use keybraid_config::admin_api::{Holdings, LEAVING_LASTS};
 use keybraid_core::Event as MachineEvent;
 use keybraid_core::wire::{EditionsMessage, Incarnation, Packet};
 use keybraid_core::{
-    Action, Alarm, AlarmKind, Denied, Input, MILLISECOND, Machine, MachineId, Micros, Node, Now, Output,
-    Refusal, Role, SECOND,
+    Action, Alarm, AlarmKind, Input, MILLISECOND, Machine, MachineId, Micros, Node, Now, Output, Refusal,
+    Role, SECOND,
 };
+use keybraid_history::timings::Stage;
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -114,6 +115,7 @@ impl Engine {
             busy_nodes: Arc::default(),
             moves: watch::Sender::new(machine.moves().clone()),
             history: Default::default(),
+            meter: Default::default(),
             admission: Default::default(),
             company: Default::default(),
             first_needed_mask: Default::default(),
@@ -121,7 +123,7 @@ impl Engine {
         let devices = Devices::new(&config, handle.clone());
         let (config, current) = watch::channel(Arc::new(config));
         let (peer_sender, peer_events) = mpsc::channel(TURN_EVENTS);
-        let peers = Peers::new(current.clone(), peer_sender.clone());
+        let peers = Peers::new(current.clone(), peer_sender.clone(), handle.meter.clone());
         let disk = Disk::start(store, handle.clone())?;
         let role = watch::Sender::new(machine.role());
         let (found_ahead, ahead) = mpsc::channel(TURN_EVENTS);
@@ -167,6 +169,7 @@ impl Engine {
         let (mut events, mut peer_events, mut actions) = (Vec::new(), Vec::new(), Vec::new());
         self.follow_role();
         let mut timer = pin!(sleep_until(self.started));
+        let mut polled_at = Instant::now();
         loop {
             poll_fn(|context| {
                 let _ = self.events.poll_recv_many(context, &mut events, TURN_EVENTS);
@@ -180,6 +183,11 @@ impl Engine {
             .await;
             let now = now(self.started);
             let woke_at = self.started + Duration::from_micros(now.micros);
+            // A timer may have been set for a time that had passed.
+            if woke_at >= timer.deadline() {
+                self.handle.meter.woke(woke_at.duration_since(timer.deadline().max(polled_at)));
+            }
+            polled_at = woke_at;
             if woke_at > timer.deadline() + STALL && self.has_partner() {
                 self.refused.note_stall(woke_at.into_std());
             }
@@ -210,6 +218,7 @@ impl Engine {
             self.follow_masks();
             self.follow_company();
             self.follow_admission(now.micros);
+            self.calls.note_waits(self.machine.take_ended_waits(), &self.handle.meter);
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
             let ask_at = self.inquiries.poll(now.micros, &self.config.borrow(), &mut self.peers);
@@ -241,21 +250,20 @@ impl Engine {
         match event {
             Event::Input(input) => self.give(now, input),
             Event::Machine(event) => self.machine.handle(now, event),
-            Event::Call(.., caller) if now.micros < self.leaves_until => {
-                drop(caller.send(Err(Denied::Refused(Refusal::CatchingUp))))
-            }
+            Event::Call(.., caller) if now.micros < self.leaves_until => caller.refuse(Refusal::CatchingUp),
             Event::Call(call, came, caller) if self.inquiries.greetings.holds_up(&call) => {
                 self.inquiries.greetings.hold(call, came, caller, &self.handle)
             }
-            Event::Call(call, came, caller) => {
+            Event::Call(call, came, mut caller) => {
+                let queued = came.elapsed();
+                caller.stages.fill_up(Stage::Engine, queued.as_micros() as u64);
                 // One of two passes calls on to the end, so that nobody is refused.
                 let limit = if self.stop_at.is_some() && !self.has_partner() {
                     0
                 } else {
                     self.config.borrow().settings.server.requests_in_flight
                 };
-                if let Some(input) =
-                    self.calls.start(now.micros, call.after_queueing(came.elapsed()), caller, limit)
+                if let Some(input) = self.calls.start(now.micros, call.after_queueing(queued), caller, limit)
                 {
                     self.give(now, input);
                 }
@@ -407,7 +415,7 @@ impl Engine {
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => {
                 let is_finalised = self.config.borrow().core.topology.allows(keybraid_core::wire::AFTER_0_4);
-                self.calls.answer(now, request, reply, &self.handle, is_finalised)
+                self.calls.answer(now, request, reply, &self.handle, is_finalised, self.has_partner())
             }
             Output::Alarm(alarm, raised) => {
                 if raised && alarm.kind == AlarmKind::RolledBack {

@@ -18,6 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::current::Current;
+use crate::timings::Meter;
 pub use alarm_log::log_alarm;
 use alarm_log::log_changes;
 use conditions::{Unkept, conditions};
@@ -54,6 +55,7 @@ impl History {
     /// It waits for no disk, so a slow one does not count as time down.
     pub async fn sample<F: Future<Output = Option<StatusReport>>>(
         self,
+        meter: Meter,
         status: impl Fn() -> F,
     ) -> Result<()> {
         let (mut recent, mut active, mut described) = (Vec::new(), Vec::new(), self.config.borrow().clone());
@@ -64,7 +66,9 @@ impl History {
             let has_changed = !Arc::ptr_eq(&described, &config) || !Arc::ptr_eq(&described_moves, &moves);
             (described, described_moves) = (config.clone(), moves.clone());
             let discards = unkept.news(&config, &report);
+            let meter = meter.clone();
             let sample = move || {
+                meter.end_second(&config, &report, unix_ms());
                 let mut tally = this.tally();
                 tally.compare_clocks(unix_ms(), since_boot_ms());
                 let now = this.notes.count(&config, &mut tally);

@@ -12,8 +12,9 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
+use super::stamps::Stamps;
 use super::{PeerEvent, PeerEvents};
-use crate::framing::{push_frame, read_frame};
+use crate::framing::{Stamp, push_frame, read_frame};
 
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// Room for messages that the engine has yet to take. Connections wait for it in turn.
@@ -149,6 +150,7 @@ pub async fn run(
     Drain(queue): Drain,
     dialled: bool,
     events: PeerEvents,
+    stamps: Stamps,
 ) {
     static SERIALS: AtomicU64 = AtomicU64::new(0);
     let line = Line { machine: peer, serial: SERIALS.fetch_add(1, Ordering::Relaxed) };
@@ -162,8 +164,8 @@ pub async fn run(
     let mut quiet_checks = 0;
     let error = tokio::select! {
         biased;
-        Err(error) = write_queued(writer, &queue, &used) => Some(error),
-        Err(error) = read_messages(reader, line, &events, &used) => Some(error),
+        Err(error) = write_queued(writer, &queue, &used, &stamps) => Some(error),
+        Err(error) = read_messages(reader, line, &events, &used, &stamps) => Some(error),
         () = fall_idle(&used, &mut quiet_checks) => None,
         _ = dropped => None,
     };
@@ -179,12 +181,18 @@ async fn write_queued(
     mut writer: impl AsyncWrite + Unpin,
     queue: &Queue,
     used: &AtomicBool,
+    stamps: &Stamps,
 ) -> io::Result<Infallible> {
     let mut frames = Frames::new(queue.frames.lock().expect("never poisoned").hold_key);
     loop {
         queue.filled.notified().await;
         std::mem::swap(&mut frames, &mut queue.frames.lock().expect("never poisoned"));
         used.store(true, Ordering::Relaxed);
+        if !frames.bytes.is_empty()
+            && let Some(stamp) = stamps.next().map(Stamp::encode)
+        {
+            push_frame(frames.with_room_for(size_of::<u32>() + stamp.len()), &stamp);
+        }
         writer.write_all(&frames.bytes).await?;
         writer.flush().await?;
         frames.clear();
@@ -196,10 +204,15 @@ async fn read_messages(
     from: Line,
     events: &PeerEvents,
     used: &AtomicBool,
+    stamps: &Stamps,
 ) -> io::Result<Infallible> {
     loop {
         let bytes = read_frame(&mut reader).await?;
         used.store(true, Ordering::Relaxed);
+        if let Some(stamp) = Stamp::decode(&bytes) {
+            stamps.take(from.machine, stamp);
+            continue;
+        }
         let pass_on = async {
             let room = UNREAD_BYTES.acquire_many(bytes.len() as u32).await.map_err(io::Error::other)?;
             events.send(PeerEvent::Message { from, bytes, _room: room }).await.map_err(io::Error::other)
@@ -235,6 +248,7 @@ mod tests {
             Drain::new(true),
             false,
             events,
+            Stamps::new(None, Default::default()),
         ));
         let Some(PeerEvent::Opened(accepted)) = announced.recv().await else { panic!("it did not open") };
         (accepted, announced, far)
@@ -257,8 +271,10 @@ mod tests {
         let (mut flood, (events, unread)) = (Vec::new(), mpsc::channel(512));
         (0..6).for_each(|_| push_frame(&mut flood, &vec![0; MAX_MESSAGE_BYTES]));
         let from = Line { machine: MachineId::first(keybraid_core::NodeId(1)), serial: 0 };
-        let used = AtomicBool::new(false);
-        let _ = tokio::time::timeout(IDLE_CHECK_EVERY, read_messages(&flood[..], from, &events, &used)).await;
+        let (used, stamps) = (AtomicBool::new(false), Stamps::new(None, Default::default()));
+        let _ =
+            tokio::time::timeout(IDLE_CHECK_EVERY, read_messages(&flood[..], from, &events, &used, &stamps))
+                .await;
         assert!(unread.len() <= 4);
     }
 

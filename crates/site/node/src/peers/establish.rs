@@ -19,10 +19,12 @@ use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::connection::{self, Drain};
 use super::names::Names;
+use super::stamps::Stamps;
 use super::{PeerEvent, PeerEvents};
 use crate::current::Current;
-use crate::framing::{UPGRADED_PROTOCOL, agree_within};
+use crate::framing::{PING_PROTOCOL, UPGRADED_PROTOCOL, agree_within};
 use crate::logging::{Throttle, explain};
+use crate::timings::Meter;
 
 /// The kernel drops a connection whose data goes unacknowledged this long. Left alone it would back
 /// off for minutes, and notice late that a peer is back. A paused peer's kernel still acknowledges.
@@ -52,10 +54,12 @@ pub async fn dial(
     names: Names,
     config: Current,
     events: PeerEvents,
+    meter: Meter,
 ) {
     if let Some(time) = not_before.filter(|time| *time > Instant::now()) {
         sleep_until(time).await;
     }
+    let stamps = Stamps::new(Some(config.clone()), meter);
     let config = config.borrow().clone();
     // Boxed, so that an open connection's task does not keep room for a handshake.
     let (error, retry_after) = match connect(&config, &names, peer).await {
@@ -65,7 +69,7 @@ pub async fn dial(
                 .await
             {
                 Ok((stream, _, identity)) => {
-                    return connection::run(stream, peer, identity, drain, true, events).await;
+                    return connection::run(stream, peer, identity, drain, true, events, stamps).await;
                 }
                 Err(error) => (error, RETRY_REJECTED),
             }
@@ -112,9 +116,10 @@ pub async fn accept_peers(
     events: PeerEvents,
     others: [Callers; 4],
     audit: AuditReader,
+    meter: Meter,
 ) {
     let reception =
-        Reception { config, events, others, audit, log: Arc::default(), inside: Handle::current() };
+        Reception { config, events, others, audit, meter, log: Arc::default(), inside: Handle::current() };
     Door { handshakes, patience: HANDSHAKE_LIMIT, threads: 1 }.open(listener, reception).await;
 }
 
@@ -124,6 +129,7 @@ struct Reception {
     events: PeerEvents,
     others: [Callers; 4],
     audit: AuditReader,
+    meter: Meter,
     log: Arc<Throttle>,
     inside: Handle,
 }
@@ -131,7 +137,7 @@ struct Reception {
 impl Host for Reception {
     fn tls(&self) -> Arc<ServerConfig> {
         let mut tls = self.config.borrow().peer_tls.clone();
-        let names = self.others.iter().map(|(name, _)| *name).chain([UPGRADED_PROTOCOL]);
+        let names = self.others.iter().map(|(name, _)| *name).chain([PING_PROTOCOL, UPGRADED_PROTOCOL]);
         Arc::make_mut(&mut tls).alpn_protocols.extend(names.map(Vec::from));
         tls
     }
@@ -153,6 +159,9 @@ impl Reception {
             greet(stream, &config, None).await
         };
         match Box::pin(within(HANDSHAKE_LIMIT, greeting)).await {
+            Ok((stream, ..)) if protocol_of(&stream) == Some(PING_PROTOCOL) => {
+                super::ping::answer(stream).await
+            }
             Ok((stream, peer, _)) if protocol_of(&stream).is_some() => {
                 if let Some((_, callers)) =
                     self.others.iter().find(|(name, _)| protocol_of(&stream) == Some(name))
@@ -162,7 +171,8 @@ impl Reception {
             }
             Ok((stream, peer, identity)) => {
                 let drain = Drain::new(peer.node == own_node);
-                connection::run(stream, peer, identity, drain, false, self.events).await;
+                let stamps = Stamps::new(Some(self.config), self.meter);
+                connection::run(stream, peer, identity, drain, false, self.events, stamps).await;
             }
             Err(error) => self.refuse(address, &error),
         }

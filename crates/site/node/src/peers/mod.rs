@@ -6,6 +6,8 @@ mod connection;
 mod establish;
 mod json;
 mod names;
+mod ping;
+mod stamps;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -21,10 +23,12 @@ use connection::{Drain, Outbox};
 pub use establish::{Found, Stream, accept_peers, dial_for, probe, within};
 pub use json::{STALL_LIMIT, receive, receive_rest, send, send_rest};
 use names::Names;
+pub use ping::{Pinged, ping};
 
 use crate::current::Current;
 use crate::expiry::{self, HAND_OVER_AHEAD_S, Sweeps};
 use crate::logging::Throttle;
+use crate::timings::Meter;
 
 /// Connections that open this close together were dialled by both ends at once.
 const CROSSED_WITHIN: Duration = Duration::from_secs(1);
@@ -74,10 +78,11 @@ pub struct Peers {
     events: PeerEvents,
     names: Names,
     log: Throttle,
+    meter: Meter,
 }
 
 impl Peers {
-    pub fn new(config: Current, events: PeerEvents) -> Self {
+    pub fn new(config: Current, events: PeerEvents, meter: Meter) -> Self {
         let sweeper = events.clone();
         tokio::spawn(async move {
             let mut sweeps = Sweeps::start();
@@ -85,7 +90,14 @@ impl Peers {
                 && sweeper.send(PeerEvent::Sweep(since, now)).await.is_ok()
             {}
         });
-        Self { peers: HashMap::new(), config, events, names: Names::default(), log: Throttle::default() }
+        Self {
+            peers: HashMap::new(),
+            config,
+            events,
+            names: Names::default(),
+            log: Throttle::default(),
+            meter,
+        }
     }
 
     pub fn connection_count(&self) -> usize {
@@ -130,6 +142,7 @@ impl Peers {
                 self.names.clone(),
                 config,
                 events,
+                self.meter.clone(),
             ));
             outbox
         })

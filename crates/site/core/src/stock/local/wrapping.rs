@@ -10,6 +10,7 @@ use crate::policy::DEFAULT_KEY_BYTES;
 use crate::stock::Stocks;
 use crate::stock::ledger::{Ending, HeldKey, Ledger, StoredKey, TagKey};
 use crate::stock::order::Order;
+use crate::waiting::Wait;
 use crate::wire::{Place, StockId};
 use crate::{Grade, IssueRequest, KeyId, MILLISECOND, Micros, Priority, Refusal, RequestId, SECOND};
 
@@ -130,7 +131,7 @@ impl Stocks {
 
     fn order_pads(&mut self, env: &Env, request: IssueRequest, keys: Vec<Place>) {
         let request = IssueRequest { slave_node: env.me(), count: keys.len() as u32, retry: None, ..request };
-        let (arrived, deadline, wait) = (env.now, env.now + REQUEST_DEADLINE, Default::default());
+        let (arrived, deadline, wait) = (env.now, env.now + REQUEST_DEADLINE, Wait::of(RequestId(0)));
         let order = Order {
             id: RequestId(0),
             request,

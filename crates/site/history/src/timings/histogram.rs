@@ -1,0 +1,105 @@
+//! How often something took how long.
+
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+/// The upper ends of all but the last of a [`Histogram`]'s buckets.
+pub const BOUNDS_MS: [f64; 12] = [0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0, 20.0, 50.0, 100.0, 200.0, 500.0];
+/// Anything longer is slow. It is one of the bounds, and twice the time that a rekey should take.
+pub const SLOW_MS: f64 = 20.0;
+
+/// A busy host stalls now and then. Whatever is slow in this many seconds has a cause that will not pass by itself.
+pub const LASTING_S: u64 = 5;
+
+/// For each bucket. Not cumulative.
+pub type Counts = [u64; BOUNDS_MS.len() + 1];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Histogram {
+    pub counts: Counts,
+    pub sum_ms: f64,
+    /// The part of that which the slow ones took.
+    pub slow_ms: f64,
+    pub longest_ms: f64,
+    /// The seconds in which the slow ones took most of the time. It tells a lasting cause from one stall, and a
+    /// longer period does not dilute it.
+    pub slow_seconds: u64,
+}
+
+impl Histogram {
+    pub fn record(&mut self, ms: f64) {
+        self.counts[BOUNDS_MS.partition_point(|bound| *bound < ms)] += 1;
+        self.sum_ms += ms;
+        self.slow_ms += if ms > SLOW_MS { ms } else { 0.0 };
+        self.longest_ms = self.longest_ms.max(ms);
+    }
+
+    /// All that it holds is of one second, or of one stall.
+    pub fn end_second(&mut self) {
+        if 2.0 * self.slow_ms > self.sum_ms {
+            self.slow_seconds = ((self.longest_ms / 1000.0) as u64).max(1);
+        }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count() == 0
+    }
+
+    pub fn slow_count(&self) -> u64 {
+        self.counts[BOUNDS_MS.partition_point(|bound| *bound <= SLOW_MS)..].iter().sum()
+    }
+
+    /// It has been slow for a good while, or more often than not.
+    pub fn is_lasting(&self) -> bool {
+        self.slow_seconds >= LASTING_S || self.slow_seconds >= 2 && 2 * self.slow_count() >= self.count()
+    }
+
+    /// What a call has to reckon with. One stall counts for nothing.
+    pub fn usual_ms(&self) -> f64 {
+        match self.is_lasting() {
+            true => self.slow_mean_ms(),
+            false => (self.sum_ms - self.slow_ms) / (self.count() - self.slow_count()).max(1) as f64,
+        }
+    }
+
+    pub fn mean_ms(&self) -> f64 {
+        self.sum_ms / self.count().max(1) as f64
+    }
+
+    pub fn slow_mean_ms(&self) -> f64 {
+        self.slow_ms / self.slow_count().max(1) as f64
+    }
+}
+
+impl AddAssign<&Self> for Histogram {
+    fn add_assign(&mut self, other: &Self) {
+        add_counts(&mut self.counts, &other.counts);
+        self.sum_ms += other.sum_ms;
+        self.slow_ms += other.slow_ms;
+        self.longest_ms = self.longest_ms.max(other.longest_ms);
+        self.slow_seconds += other.slow_seconds;
+    }
+}
+
+pub fn add_counts(counts: &mut Counts, more: &Counts) {
+    counts.iter_mut().zip(more).for_each(|(count, more)| *count += more);
+}
+
+/// An estimate of the time within which this share ended. The highest bound stands for any more.
+pub fn quantile_ms(counts: &Counts, share: f64) -> Option<f64> {
+    let total = Some(counts.iter().sum::<u64>()).filter(|total| *total > 0)?;
+    let (mut rank, mut low) = (share * total as f64, 0.0);
+    for (count, high) in counts.map(|count| count as f64).into_iter().zip(BOUNDS_MS) {
+        if rank <= count {
+            return Some(low + (high - low) * rank / count);
+        }
+        (rank, low) = (rank - count, high);
+    }
+    Some(low)
+}
