@@ -124,8 +124,9 @@ fn awaits(message: &Message) -> Awaits {
         },
         Message::Deposit(message) => match message {
             DepositMessage::Keep { .. } if planted::has(Bug::DepositEarly) => Nothing,
-            DepositMessage::Keep { .. } => Heirs,
-            DepositMessage::Kept(_) => Commit,
+            // A check must not overtake a deposit, since its answer stands for that too.
+            DepositMessage::Keep { .. } | DepositMessage::Check { .. } => Heirs,
+            DepositMessage::Kept(_) | DepositMessage::Lacking(..) => Commit,
         },
     }
 }

@@ -23,13 +23,20 @@ pub enum DepositMessage {
     },
     /// It is durable, as are the session's earlier ones.
     Kept(u64),
+    /// The keys with these serials should have deposits. Each is a step from the one before, or from 0.
+    Check {
+        number: u64,
+        steps: Vec<u64>,
+    },
+    /// Answers `Check` as `Kept` would, but for these keys.
+    Lacking(u64, Vec<KeyId>),
 }
 
 /// Only TLS protects it, so a node that has nothing needs no session and no link key to say so.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReclaimMessage {
-    /// For the sender's deposits that are beside this key and later ones.
-    Reclaim { nonce: u64, from: Option<Place> },
+    /// For the sender's deposits that are beside this key and later ones, and are of no key below the `floor`.
+    Reclaim { nonce: u64, from: Option<Place>, floor: u64 },
     /// `rest` is where to ask for more.
     Reclaimed { nonce: u64, deposits: Vec<Deposit>, rest: Option<Place> },
 }

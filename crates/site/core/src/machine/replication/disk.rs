@@ -1,6 +1,7 @@
 //! This machine's disk: its commits, and a copy in memory for whoever starts from it next.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use super::in_flight::InFlight;
@@ -96,10 +97,11 @@ impl Disk {
     }
 
     fn outside_ledger(&self) -> Records {
-        let ([keys, pages], position) = (Preload::names(), Record::Position.key());
+        let (loaded, position) = (Preload::names(), Record::Position.key());
         let Some(all) = &self.records else { return Records::new() };
-        let others =
-            all.range(..keys.start).chain(all.range(keys.end..pages.start)).chain(all.range(pages.end..));
+        let starts = [Unbounded].into_iter().chain(loaded.iter().map(|it| Included(&it.end)));
+        let ends = loaded.iter().map(|it| Excluded(&it.start)).chain([Unbounded]);
+        let others = starts.zip(ends).flat_map(|names| all.range::<RecordKey, _>(names));
         others
             .filter(|(name, _)| **name != position)
             .map(|(name, value)| (name.clone(), value.clone()))

@@ -1,57 +1,94 @@
 //! Stores other nodes' [deposits](crate::stock::local::deposits), and makes and takes back this node's.
 
-use std::ops::Bound::{Included, Unbounded};
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Included, Unbounded};
 
 use super::Ledger;
 use crate::env::Env;
-use crate::journal::{self, Record};
+use crate::journal::Record;
 use crate::wire::{Deed, Deposit, Place, StockId};
 use crate::{Grade, KeyId, NodeId};
 
 /// A deed has no more than this besides its wrap. It bounds what a lying source can cost.
 const MOST_BYTES_BESIDE_WRAP: usize = 4 << 10;
-const ANSWER_BYTES: usize = 8 << 10;
+/// The first answer, which is often repeated, and each later one.
+const ANSWER_BYTES: [usize; 2] = [8 << 10, 64 << 10];
+/// One answer passes over no more, which takes about a millisecond.
+const PASSED_PER_ANSWER: usize = 1 << 17;
+
+/// What sources have left beside their keys.
+#[derive(Default)]
+pub(super) struct Deposits {
+    beside: BTreeMap<Place, Deposit>,
+    /// For each source, above the serial of every key that it has left one for.
+    ends: BTreeMap<NodeId, u64>,
+}
+
+impl Deposits {
+    pub fn insert(&mut self, beside: Place, deposit: Deposit) {
+        let end = self.ends.entry(beside.0.source).or_default();
+        *end = (*end).max(deposit.of.1.serial() + 1);
+        self.beside.insert(beside, deposit);
+    }
+
+    pub fn unload(&mut self, places: (Bound<Place>, Bound<Place>)) {
+        self.beside.extract_if(places, |_, _| true).for_each(drop);
+    }
+
+    pub fn into_scrap(self) -> impl Iterator<Item = ()> {
+        self.beside.into_iter().map(drop)
+    }
+}
 
 impl Ledger {
     pub fn keep_deposit(&mut self, env: &mut Env, beside @ (stock, id): Place, deposit: Deposit) {
         let Some(held) = self.get(stock, id) else { return };
         let key_bytes = held.stored.key.as_ref().map_or(crate::MAX_KEY_BYTES as usize, |key| key.len());
         if deposit.deed.len() <= key_bytes + MOST_BYTES_BESIDE_WRAP
-            && self.deposits.get(&beside) != Some(&deposit)
+            && self.deposits.beside.get(&beside) != Some(&deposit)
         {
             env.journal.put(Record::Deposit(stock, id), &deposit);
             self.deposits.insert(beside, deposit);
         }
     }
 
-    pub fn load_deposit(&mut self, beside: Place, value: &[u8]) -> Option<()> {
-        self.deposits.insert(beside, journal::decode(value)?);
-        Some(())
+    pub fn may_need_deposit(&self, pad: Place) -> bool {
+        self.pads.contains_key(&pad) || self.parked.has_any_of(pad.0)
+    }
+
+    pub fn has_deposit(&self, beside: Place) -> bool {
+        self.deposits.beside.contains_key(&beside)
     }
 
     pub(super) fn erase_deposit(&mut self, env: &mut Env, beside @ (stock, id): Place) {
-        if self.deposits.remove(&beside).is_some() {
+        if self.deposits.beside.remove(&beside).is_some() {
             env.journal.delete(Record::Deposit(stock, id));
         }
     }
 
-    /// As many as go in one message, and where the rest begin.
+    /// As many as go in one message, and where the rest begin. Those of keys below the `floor` are left out.
     pub fn deposits_of(
         &self,
         me: NodeId,
         source: NodeId,
         from: Option<Place>,
+        floor: u64,
     ) -> (Vec<Deposit>, Option<Place>) {
+        if self.deposits.ends.get(&source).is_none_or(|end| *end <= floor) {
+            return (Vec::new(), None);
+        }
         let first =
             Grade::all().map(|grade| (StockId { source, destination: me, grade }, KeyId::default())).min();
-        let all = self.deposits.range((first.max(from).map_or(Unbounded, Included), Unbounded));
+        let all = self.deposits.beside.range((first.max(from).map_or(Unbounded, Included), Unbounded));
         let (mut deposits, mut bytes) = (Vec::new(), 0);
-        for (beside, deposit) in all.take_while(|(beside, _)| beside.0.source == source) {
-            if bytes >= ANSWER_BYTES {
+        for (seen, (beside, deposit)) in all.take_while(|(beside, _)| beside.0.source == source).enumerate() {
+            if bytes >= ANSWER_BYTES[usize::from(from.is_some())] || seen >= PASSED_PER_ANSWER {
                 return (deposits, Some(*beside));
             }
-            bytes += size_of::<Place>() + deposit.deed.len();
-            deposits.push(deposit.clone());
+            if deposit.of.1.serial() >= floor {
+                bytes += size_of::<Place>() + deposit.deed.len();
+                deposits.push(deposit.clone());
+            }
         }
         (deposits, None)
     }

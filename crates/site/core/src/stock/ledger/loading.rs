@@ -21,11 +21,7 @@ impl Ledger {
         has_own_record: bool,
     ) {
         let is_unowned = stored.stage.is_read() && stored.issued.is_none();
-        if stock.is_for_guests()
-            || stored.wrap.is_some()
-            || stored.promise == Promise::Withdrawn
-            || is_unowned
-        {
+        if stock.is_for_guests() || stored.promise == Promise::Withdrawn || is_unowned {
             self.unsettled.insert((stock, untagged));
         }
         if stock.is_for_guests() {
@@ -45,7 +41,9 @@ impl Ledger {
             _ => {}
         }
         self.retries.remember(stock, &stored);
-        let held = HeldKey::new(0, stored, State::Loaded, has_own_record);
+        self.mark_pads(&stored, Some(untagged));
+        let is_pad = self.pads.contains_key(&(stock, untagged));
+        let held = HeldKey { is_pad, ..HeldKey::new(0, stored, State::Loaded, has_own_record) };
         self.account(stock).insert(untagged, held, stock.source == me);
     }
 
@@ -60,6 +58,7 @@ impl Ledger {
     pub(super) fn unload(&mut self, me: NodeId, stock: StockId, ids: (Bound<KeyId>, Bound<KeyId>)) -> usize {
         let [first, last] = [ids.0, ids.1].map(|bound| bound.map(|id| (stock, id)));
         self.unsettled.extract_if((first, last), |_| true).for_each(drop);
+        self.deposits.unload((first, last));
         let held = self.find_account(stock).into_iter().flat_map(|account| account.entries.range(ids));
         let held = Vec::from_iter(held.map(|(untagged, _)| *untagged));
         held.into_iter().filter_map(|untagged| self.unload_key(me, stock, untagged)).count()
@@ -67,6 +66,7 @@ impl Ledger {
 
     fn unload_key(&mut self, me: NodeId, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
         let held = self.account(stock).remove(untagged, stock.source == me)?;
+        self.mark_pads(&held.stored, None);
         if let Some(issued) = &held.stored.issued {
             self.pairs.remove(issued, super::Ending::Expired);
             self.read.remove(issued);
@@ -93,9 +93,9 @@ impl Ledger {
             if held.stored.promise == Promise::Withdrawn && stock.source == env.me() {
                 self.on_loaded_withdrawn(env, stock, untagged);
             }
-            self.claim_pads(stock, untagged);
             self.note_if_unowned(env, (stock, untagged));
         }
+        self.fix_floors(env);
         self.review_deeds(env, None);
         self.follow_strays(env);
     }

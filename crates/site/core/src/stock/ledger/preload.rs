@@ -22,7 +22,7 @@ type Page = (StockId, u64);
 
 fn page_named(name: &RecordKey) -> Option<Page> {
     match journal::decode(name)? {
-        Record::Key(stock, untagged) => Some((stock, page_of(untagged))),
+        Record::Key(stock, untagged) | Record::Deposit(stock, untagged) => Some((stock, page_of(untagged))),
         Record::Page(stock, page) => Some((stock, page)),
         _ => None,
     }
@@ -38,12 +38,12 @@ pub(crate) struct Preload {
 }
 
 impl Preload {
-    /// The names of the records that it loads. Keys' own come first.
-    pub fn names() -> [Range<RecordKey>; 2] {
+    /// The names of the records that it loads. They are in order, and keys' own come first.
+    pub fn names() -> [Range<RecordKey>; 3] {
         let stock = StockId { source: NodeId(0), destination: NodeId(0), grade: Grade::default() };
-        let kinds =
-            [Record::Key(stock, KeyId::default()), Record::Page(stock, 0)].map(|record| record.key()[0]);
-        kinds.map(|kind| vec![kind]..vec![kind + 1])
+        let id = KeyId::default();
+        let kinds = [Record::Key(stock, id), Record::Page(stock, 0), Record::Deposit(stock, id)];
+        kinds.map(|record| record.key()[0]).map(|kind| vec![kind]..vec![kind + 1])
     }
 
     /// Those that the keys in such a record lie among.
@@ -67,7 +67,9 @@ impl Preload {
     pub fn discard(&mut self, mut ledger: Ledger) {
         let keys = take(&mut ledger.accounts).into_values().flat_map(|account| account.entries).map(drop);
         let replies = take(&mut ledger.retries).into_scrap();
-        self.scrap.push(Box::new(keys.chain(replies).chain([ledger].into_iter().map(drop))));
+        let pads =
+            take(&mut ledger.pads).into_iter().map(drop).chain(take(&mut ledger.deposits).into_scrap());
+        self.scrap.push(Box::new(keys.chain(replies).chain(pads).chain([ledger].into_iter().map(drop))));
     }
 
     /// Takes a step if one is due, and returns when the next is. There are no `records` to follow while a node runs.
@@ -153,8 +155,10 @@ impl Building {
         {
             let (ids, name) = (ids_of_page(page), Record::Page(stock, page).key());
             keys += 1 + self.ledger.unload(me, stock, ids);
-            let [first, last] = [ids.0, ids.1].map(|bound| bound.map(|id| Record::Key(stock, id).key()));
-            for (name, value) in records.range((first, last)).chain(records.get_key_value(&name)) {
+            let [own, deposits] = [Record::Key, Record::Deposit].map(|kind| {
+                records.range((ids.0.map(|id| kind(stock, id).key()), ids.1.map(|id| kind(stock, id).key())))
+            });
+            for (name, value) in own.chain(records.get_key_value(&name)).chain(deposits) {
                 keys += self.load(me, name, value);
             }
         }
@@ -168,6 +172,10 @@ impl Building {
                 Some(1)
             }
             Record::Page(stock, page) => self.ledger.load_page(me, stock, page, value.expose()),
+            Record::Deposit(stock, untagged) => {
+                self.ledger.deposits.insert((stock, untagged), journal::decode(value.expose())?);
+                Some(1)
+            }
             _ => None,
         });
         keys.unwrap_or_else(|| {

@@ -2,15 +2,19 @@
 //!
 //! Any node that is or was a neighbour may have some. Just after an upgrade so may a slave's home, which has release 0.2.0's
 //! [memos](crate::wire::Issued::memo). Until those have answered, the run denies no earlier key and takes no token for new.
+//!
+//! A key within the node is numbered as it is issued, and each run's serials are above the last one's. So a disk that has
+//! had all of a keeper's deposits can lack only those of keys above its own highest. That is the keeper's **floor**, and
+//! a run asks for nothing below it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Ledger;
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::journal::Pending;
+use crate::journal::{self, Pending, Record};
 use crate::repeating::repeat_page_at;
 use crate::view::register::Memos;
-use crate::wire::{Deed, Deposit, Place, ReclaimMessage};
+use crate::wire::{AFTER_0_4, Deed, Deposit, Place, ReclaimMessage};
 use crate::{IssueRequest, KeyId, MILLISECOND, Micros, NodeId, SECOND, WaitingFor};
 
 /// A question is repeated no sooner than the first if a call waits for it, and otherwise than the second.
@@ -22,12 +26,19 @@ const PATIENCE: Micros = SECOND;
 const HEIRS_PATIENCE: Micros = 20 * MILLISECOND;
 /// Bounds what a lying node can cost.
 const MOST_BYTES: usize = 2 << 30;
+/// An answer with no deposit counts for this much.
+const LEAST_BYTES: usize = 4 << 10;
+/// The floor of a keeper that has given this run all. It rises with the run's keys.
+const RISING: u64 = u64::MAX;
 
 /// A question that a node has yet to answer.
 struct Question {
     /// It counts up from the run's first serial, so no other run's is the same.
     nonce: u64,
     from: Option<Place>,
+    floor: u64,
+    /// When the first page was asked for, and this one.
+    began: Micros,
     since: Micros,
     asked_at: Micros,
     /// Of its earlier answers.
@@ -45,6 +56,8 @@ pub(crate) struct Reclaiming {
     keepers: BTreeSet<NodeId>,
     open: BTreeMap<NodeId, Question>,
     heard: BTreeSet<NodeId>,
+    /// As they are stored.
+    floors: BTreeMap<NodeId, u64>,
     /// The deeds that waited for every keeper's answer have been judged.
     has_judged: bool,
     /// A commit that has all that the keepers gave, and whether the witnesses have noted it.
@@ -136,20 +149,28 @@ impl Reclaiming {
         obstacle
     }
 
-    /// Returns since when the node has been silent, unless it has no more to say.
+    /// Returns since when the node has been silent, unless it has no more to say. An heir's wait does not begin anew
+    /// with each page.
     fn ask(&mut self, env: &mut Env, node: NodeId, repeat_after: Micros) -> Option<Micros> {
         if self.heard.contains(&node) || env.is_retired(node) {
             return None;
         }
         let Some(nonce) = self.first_serial else { return Some(env.now) };
-        let question = self.open.entry(node).or_insert_with(|| Question::put(env, node, nonce, None, 0));
+        let question = self.open.entry(node).or_insert_with(|| {
+            let floor =
+                self.floors.get(&node).filter(|_| !env.tenure.memos().may_exist()).map_or(0, |it| *it);
+            let (began, since, (from, asked_at, bytes, took)) = (env.now, env.now, Default::default());
+            let mut first = Question { nonce, from, floor, began, since, asked_at, bytes, took };
+            first.send(env, node);
+            first
+        });
         let due =
             |it: &Question| repeat_page_at(it.since, it.asked_at, it.took).max(it.asked_at + repeat_after);
         if env.now >= due(question) {
             question.send(env, node);
         }
         env.wake_at(due(question));
-        Some(question.since)
+        Some(if self.is_heir && env.tenure.memos() == Memos::Ended { question.began } else { question.since })
     }
 
     /// Returns the deed, unless it is none of this node's business or lacks its other half.
@@ -168,19 +189,54 @@ impl Reclaiming {
 }
 
 impl Question {
-    fn put(env: &mut Env, to: NodeId, nonce: u64, from: Option<Place>, bytes: usize) -> Self {
-        let mut question = Self { nonce, from, since: env.now, asked_at: 0, bytes, took: 0 };
-        question.send(env, to);
-        question
-    }
-
     fn send(&mut self, env: &mut Env, to: NodeId) {
         self.asked_at = env.now;
-        env.send(to, ReclaimMessage::Reclaim { nonce: self.nonce, from: self.from });
+        env.send(to, ReclaimMessage::Reclaim { nonce: self.nonce, from: self.from, floor: self.floor });
     }
 }
 
 impl Ledger {
+    /// Returns `None` if the record is damaged.
+    pub fn load_floors(&mut self, value: &[u8]) -> Option<()> {
+        journal::decode(value).map(|floors| self.reclaiming.floors = floors)
+    }
+
+    /// Call as the run starts, before it can number a key above one that it has yet to get back.
+    pub(super) fn fix_floors(&mut self, env: &mut Env) {
+        let own = self
+            .accounts
+            .iter()
+            .filter(|(stock, _)| (stock.source, stock.destination) == (env.me(), env.me()));
+        let end = own.map(|(_, account)| account.end()).max().unwrap_or(0);
+        let mut floors = self.reclaiming.floors.clone();
+        floors.values_mut().filter(|floor| **floor == RISING).for_each(|floor| *floor = end);
+        self.store_floors(env, floors);
+    }
+
+    /// A key that is still in its wrap may have a later one, and a rival's keys may lie among this run's.
+    pub fn raise_floors(&mut self, env: &mut Env, has_had_rival: bool) {
+        let Reclaiming { heard, floors, halves, .. } = &self.reclaiming;
+        if has_had_rival {
+            self.store_floors(env, BTreeMap::new());
+        } else if heard.iter().any(|node| floors.get(node) != Some(&RISING))
+            && env.config.topology.allows(AFTER_0_4)
+            && !self.pads.is_empty()
+            && halves.is_empty()
+            && self.parked.wrapped().next().is_none()
+        {
+            let mut floors = floors.clone();
+            floors.extend(heard.iter().map(|node| (*node, RISING)));
+            self.store_floors(env, floors);
+        }
+    }
+
+    fn store_floors(&mut self, env: &mut Env, floors: BTreeMap<NodeId, u64>) {
+        if floors != self.reclaiming.floors {
+            env.journal.put(Record::Reclaimed, &floors);
+            self.reclaiming.floors = floors;
+        }
+    }
+
     /// Gives up the deeds of which no keeper had a later one, once the last has answered or retired.
     pub fn judge_deeds(&mut self, env: &mut Env) {
         if self.reclaiming.is_done() && !std::mem::replace(&mut self.reclaiming.has_judged, true) {
@@ -207,16 +263,17 @@ impl Ledger {
 
     pub fn on_reclaim_message(&mut self, env: &mut Env, node: NodeId, message: ReclaimMessage) {
         let (nonce, deposits, rest) = match message {
-            ReclaimMessage::Reclaim { nonce, from } => {
-                let (deposits, rest) = self.deposits_of(env.me(), node, from);
+            ReclaimMessage::Reclaim { nonce, from, floor } => {
+                let (deposits, rest) = self.deposits_of(env.me(), node, from, floor);
                 return env.send(node, ReclaimMessage::Reclaimed { nonce, deposits, rest });
             }
             ReclaimMessage::Reclaimed { nonce, deposits, rest } => (nonce, deposits, rest),
         };
         let Some(question) = self.reclaiming.open.get(&node).filter(|it| it.nonce == nonce) else { return };
-        let bytes = deposits.iter().fold(question.bytes, |sum, it| sum + size_of::<Deed>() + it.deed.len());
-        let rest = rest.filter(|_| rest > question.from && !deposits.is_empty() && bytes <= MOST_BYTES);
-        let took = env.now - question.since;
+        let bytes = deposits.iter().map(|it| size_of::<Deed>() + it.deed.len()).sum::<usize>();
+        let (bytes, took) = (question.bytes + bytes.max(LEAST_BYTES), env.now - question.since);
+        let rest = rest.filter(|_| rest > question.from && bytes <= MOST_BYTES);
+        let mut next = Question { nonce: nonce + 1, from: rest, since: env.now, bytes, took, ..*question };
         for deposit in deposits {
             self.reclaiming
                 .complete(env, node, &deposit)
@@ -225,7 +282,8 @@ impl Ledger {
         }
         let Reclaiming { keepers, open, heard, halves, .. } = &mut self.reclaiming;
         if rest.is_some() {
-            open.insert(node, Question { took, ..Question::put(env, node, nonce + 1, rest, bytes) });
+            next.send(env, node);
+            open.insert(node, next);
             return;
         }
         open.remove(&node);

@@ -259,20 +259,27 @@ impl Ledger {
     pub(super) fn claim_pads(&mut self, own: StockId, untagged: KeyId) {
         let Some(HeldKey { stored, .. }) = self.get(own, untagged) else { return };
         let is_handed_over = stored.stage.is_handed_over();
-        for pad @ (stock, id) in Vec::from_iter(all_pads(stored)) {
-            self.pads.insert(pad, untagged);
-            let account = self.account(stock);
-            if let Some(held) = account.remove(id, true) {
-                account.insert(id, HeldKey { is_pad: true, ..held }, true);
-            }
-        }
+        Vec::from_iter(all_pads(stored)).into_iter().for_each(|pad| self.mark_pad(pad, Some(untagged)));
         if is_handed_over {
             self.on_wrapped_key_sent((own, untagged));
         }
     }
 
+    /// As a key is loaded under that ID, or unloaded.
+    pub(super) fn mark_pads(&mut self, stored: &StoredKey, of: Option<KeyId>) {
+        all_pads(stored).for_each(|pad| self.mark_pad(pad, of));
+    }
+
+    fn mark_pad(&mut self, pad @ (stock, id): Place, of: Option<KeyId>) {
+        _ = if let Some(of) = of { self.pads.insert(pad, of) } else { self.pads.remove(&pad) };
+        let account = self.account(stock);
+        if let Some(held) = account.remove(id, true) {
+            account.insert(id, HeldKey { is_pad: of.is_some(), ..held }, true);
+        }
+    }
+
     /// Its keepers are to hear of that, so that its pads give way to others if they must be sent again.
-    pub(super) fn on_wrapped_key_sent(&mut self, place: Place) {
+    pub fn on_wrapped_key_sent(&mut self, place: Place) {
         for (stock, pad) in self.pads_of(place) {
             if self.get(stock, pad).is_some_and(|held| !held.stored.stage.is_handed_over()) {
                 self.on_sent_elsewhere(stock, pad);

@@ -1,7 +1,7 @@
 //! Leaves each wrapped key's deed with its keepers, as a **deposit** beside each pad.
 //!
 //! The key needs their disks anyway, so it then rests on no other: not on its recorder's, nor on a view that names that.
-//! A reply waits for one keeper. Each session makes all its deposits again, since either end may have lost its disk.
+//! A reply waits for one keeper. Each session checks which pads lack a deposit, since either end may have lost its disk.
 //! The [`Ledger`] reclaims them.
 //!
 //! A deposit uses both of its key's pads, and an heir may have a [pledge](crate::stock::source) of the other keeper's. So wherever
@@ -11,10 +11,13 @@ use crate::env::Env;
 use crate::stock::Stocks;
 use crate::stock::ledger::Ledger;
 use crate::stock::shared::Shared;
-use crate::wire::{DepositMessage, StockId};
+use crate::wire::{AFTER_0_4, DepositMessage, StockId};
 use crate::{KeyId, MILLISECOND, Micros};
 
 const SEEN_PER_STEP: usize = 1024;
+/// Each costs as much as to compare so many keys.
+const COST_OF_CHECK: usize = 4;
+const COST_OF_DEPOSIT: usize = 32;
 const BYTES_PER_STEP: usize = 8 << 10;
 /// A rekey must bear several losses.
 const ASK_AGAIN_AFTER: Micros = 20 * MILLISECOND;
@@ -30,15 +33,19 @@ pub(in crate::stock) struct Depositor {
     owed_since: Micros,
     /// The serial from which this session has yet to look for pads.
     rest: Option<u64>,
+    /// The check that the keeper has yet to answer, and its pads.
+    check: Option<(u64, Vec<KeyId>)>,
+    lacking: Vec<KeyId>,
 }
 
 impl Depositor {
     pub fn open_session(&mut self, ledger: &Ledger) {
         (self.lapsed, self.kept, self.rest) = (self.sent, self.sent, ledger.has_wraps().then_some(0));
+        (self.check, self.lacking) = (None, Vec::new());
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.rest.is_some()
+        self.rest.is_some() || !self.lacking.is_empty()
     }
 
     pub fn on_message(
@@ -53,32 +60,80 @@ impl Depositor {
                 ledger.keep_deposit(env, (shared.id, beside), deposit);
                 shared.send(DepositMessage::Kept(number));
             }
-            (DepositMessage::Kept(number), true) => {
-                (self.kept, self.owed_since) = (number.clamp(self.kept, self.sent), env.now)
+            (DepositMessage::Check { number, steps }, false) => {
+                let serials = steps.into_iter().take(SEEN_PER_STEP).scan(0u64, |serial, step| {
+                    *serial = serial.checked_add(step)?;
+                    Some(KeyId::new(*serial, shared.id.source, shared.id.grade))
+                });
+                let lacking = serials.filter(|pad| !ledger.has_deposit((shared.id, *pad))).collect();
+                shared.send(DepositMessage::Lacking(number, lacking));
+            }
+            (DepositMessage::Kept(number), true) => self.on_kept(env, number),
+            (DepositMessage::Lacking(number, mut lacking), true) => {
+                let Some((_, pads)) = self.check.take_if(|(asked, _)| *asked == number) else { return };
+                lacking.sort_unstable();
+                for pad in pads {
+                    match ledger.get_mut(shared.id, pad) {
+                        Some(_) if lacking.binary_search(&pad).is_ok() => self.lacking.push(pad),
+                        Some(held) if held.deposit <= self.lapsed => held.deposit = number,
+                        _ => {}
+                    }
+                }
+                self.on_kept(env, number);
             }
             // These are for the other end.
-            (DepositMessage::Keep { .. }, true) | (DepositMessage::Kept(_), false) => {}
+            (DepositMessage::Keep { .. } | DepositMessage::Check { .. }, true)
+            | (DepositMessage::Kept(_) | DepositMessage::Lacking(..), false) => {}
         }
+    }
+
+    fn on_kept(&mut self, env: &Env, number: u64) {
+        (self.kept, self.owed_since) = (number.clamp(self.kept, self.sent), env.now)
+    }
+
+    fn take_number(&mut self, env: &Env) -> u64 {
+        if self.kept == self.sent {
+            self.owed_since = env.now;
+        }
+        self.sent += 1;
+        self.sent
     }
 
     /// Call once the ledgers have been compared, so that the keeper knows of every pad.
     pub fn advance(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
-        if self.rest.is_some() && !env.idle_keepers.admit(&mut env.journal, env.now, shared.channel.peer) {
+        if self.is_waiting() && !env.idle_keepers.admit(&mut env.journal, env.now, shared.channel.peer) {
             return;
         }
-        while let Some(from) = self.rest.filter(|_| self.kept == self.sent && ledger.pace.room(env) > 0) {
-            let keys = ledger.account(shared.id).in_range(from..u64::MAX).take(SEEN_PER_STEP);
-            let (keys, mut bytes) = (Vec::from_iter(keys.map(|(id, _)| id)), 0);
-            ledger.pace.spend(keys.len());
-            self.rest = None;
-            for id in keys {
-                self.rest = Some(id.serial() + 1);
-                bytes += self.deposit(env, ledger, shared, id).unwrap_or(0);
-                if bytes >= BYTES_PER_STEP {
-                    break;
-                }
+        while self.is_waiting() && self.check.is_none() && self.kept == self.sent && ledger.pace.room(env) > 0
+        {
+            if self.lacking.is_empty() {
+                self.check_next(env, ledger, shared);
+            }
+            let mut bytes = 0;
+            while bytes < BYTES_PER_STEP
+                && let Some(pad) = self.lacking.pop()
+            {
+                ledger.pace.spend(COST_OF_DEPOSIT);
+                bytes += self.deposit(env, ledger, shared, pad).unwrap_or(0);
             }
         }
+    }
+
+    fn check_next(&mut self, env: &Env, ledger: &mut Ledger, shared: &mut Shared) {
+        let Some(from) = self.rest else { return };
+        let keys = ledger.account(shared.id).in_range(from..u64::MAX).take(SEEN_PER_STEP);
+        let mut pads = Vec::from_iter(keys.map(|(id, _)| id));
+        ledger.pace.spend(pads.len() * COST_OF_CHECK);
+        self.rest = pads.last().map(|id| id.serial() + 1);
+        pads.retain(|id| ledger.may_need_deposit((shared.id, *id)));
+        if pads.is_empty() || !env.config.topology.allows(AFTER_0_4) {
+            self.lacking = pads;
+            return;
+        }
+        let steps = pads.iter().scan(0, |last, id| Some(id.serial() - std::mem::replace(last, id.serial())));
+        let number = self.take_number(env);
+        shared.send(DepositMessage::Check { number, steps: steps.collect() });
+        self.check = Some((number, pads));
     }
 
     /// Returns its size, unless this is no pad or there is no session.
@@ -91,15 +146,11 @@ impl Depositor {
     ) -> Option<usize> {
         let deposit = shared.channel.is_open().then(|| ledger.deposit_beside(env, (shared.id, pad)))??;
         let first = &mut ledger.get_mut(shared.id, pad)?.deposit;
-        let bytes = deposit.deed.len();
-        if self.kept == self.sent {
-            self.owed_since = env.now;
-        }
-        self.sent += 1;
+        let (bytes, number) = (deposit.deed.len(), self.take_number(env));
         if *first <= self.lapsed {
-            *first = self.sent;
+            *first = number;
         }
-        shared.send(DepositMessage::Keep { number: self.sent, beside: pad, deposit });
+        shared.send(DepositMessage::Keep { number, beside: pad, deposit });
         Some(bytes)
     }
 }

@@ -20,7 +20,8 @@ const STEP_SPACING: Micros = 2 * MILLISECOND;
 const AFTER_REFUSAL: Micros = 200 * MILLISECOND;
 /// Each packet has a waiting retry looked at again, and each order for its pads can bring a packet.
 const BETWEEN_ORDERS: Micros = 20 * MILLISECOND;
-const SEEN_PER_STEP: usize = 2048;
+/// To look at a key's wrap costs as much as to compare so many keys.
+const COST_OF_LOOK: usize = 8;
 const BATCH_BYTES: usize = 1024;
 /// So many bytes of keys are wrapped as normal traffic, and the rest as bulk.
 const NEWEST_BYTES: usize = 16 << 10;
@@ -213,8 +214,11 @@ impl Stocks {
         if !env.reached(passes.next_step) || self.common.keepers.is_for_issued(|_| true) {
             return;
         }
-        let (mut batch, mut terms, mut seen) = (Vec::new(), None, 0);
-        for (place, held) in ledger.own_keys(env, passes.last_seen).take(SEEN_PER_STEP) {
+        let room @ 1.. = ledger.pace.room(env).div_ceil(COST_OF_LOOK) else { return };
+        let (mut batch, mut terms, mut seen, mut sent) = (Vec::new(), None, 0, Vec::new());
+        for (place, held) in ledger.own_keys(env, passes.last_seen).take(room) {
+            // The last run may have ended before it told their keepers.
+            sent.extend(held.stored.stage.is_handed_over().then_some(place));
             let lacks_wrap = ledger.lacks_wrap(env, held);
             passes.has_found_any |= lacks_wrap;
             passes.is_exposed |= lacks_wrap;
@@ -229,6 +233,8 @@ impl Stocks {
             }
             (passes.last_seen, seen) = (Some(place), seen + 1);
         }
+        ledger.pace.spend(seen * COST_OF_LOOK);
+        sent.into_iter().for_each(|place| ledger.on_wrapped_key_sent(place));
         passes.next_step = env.now + if seen == 0 { PASS_AFTER } else { STEP_SPACING };
         env.wake_at(passes.next_step);
         if let Some(request) = terms {
