@@ -451,7 +451,8 @@ fn a_keeper_that_alters_its_pad_or_a_recorder_its_deed_gives_no_pair_different_k
         net.end(down);
         net.wait(10 * SECOND);
         let reply = net.call(A, pair.collection(&keys), Delivery::Whole).unwrap();
-        assert_eq!(reply.err(), Some(Denied::NotFound));
+        // The keepers' deposits are still as they were made.
+        assert_eq!(reply.map(|it| it.keys), if is_recorder { Ok(keys.keys) } else { Err(Denied::NotFound) });
         // The checker takes an altered deed that goes back to its recorder for a second use of its pads.
         is_recorder.then(|| std::mem::forget(net));
     }
