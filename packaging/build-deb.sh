@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds target/debian/keybraid_VERSION_ARCH.deb and prints its path. Needs dpkg-dev.
+# Builds target/debian/keybraid_VERSION_ARCH.deb and prints its path. Needs dpkg-dev and Python 3.11.
 # Usage: packaging/build-deb.sh [PROGRAM]    keybraidd must be beside it. Without one, it builds both for release.
 set -euo pipefail
 umask 022
@@ -22,7 +22,7 @@ install --strip "$(dirname "$program")/keybraidd" "${keybraid}d"
 install -D -m 644 -t "$root/usr/lib/systemd/system" "$repo"/packaging/*.service
 mkdir -p "$share/doc/keybraid"
 # Side by side, as in the repository, so that the guides' links to pictures and examples hold.
-cp -R "$repo"/{README.md,docs,examples} "$share/doc/keybraid"
+cp -R "$repo"/{README.md,SECURITY.md,docs,examples} "$share/doc/keybraid"
 # A link to what is not packaged, such as source code, becomes its text.
 # shellcheck disable=SC2016 # Perl expands these.
 find "$share/doc/keybraid" -name '*.md' -execdir perl -0pi -e \
@@ -31,6 +31,8 @@ chmod -R u=rwX,go=rX "$share/doc/keybraid"
 install -D -m 755 -t "$root/DEBIAN" "$repo"/packaging/debian/{postinst,prerm,postrm}
 install -m 644 "$repo/packaging/debian/copyright" "$share/doc/keybraid"
 sed 's/^$/./; s/^/ /' "$repo/LICENSE-MIT" >>"$share/doc/keybraid/copyright"
+features=$("$keybraid" --version | sed -n 's/.*FIPS.*/fips/p')
+"$repo/packaging/sbom.py" --features "$features" >"$share/doc/keybraid/sbom.cdx.json"
 gzip -9n <"$repo/CHANGELOG.md" >"$share/doc/keybraid/NEWS.gz"
 
 mkdir -p "$share"/{man/man1,bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}

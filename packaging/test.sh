@@ -10,6 +10,10 @@ dpkg-deb --raw-extract "$1" "$root"
 
 find "$root/usr/share/doc" -name '*.md' -print0 | xargs -0 python3 "$repo/.ci/links.py"
 
+# The bill has what the programs are made of, and no tool of the tests'.
+jq -e '[.components[].name] | contains(["rustls", "aws-lc-sys", "cryptoki"]) and (index("proptest") | not)' \
+    "$root/usr/share/doc/keybraid/sbom.cdx.json" >/dev/null
+
 for unit in "$root"/usr/lib/systemd/system/*.service; do
     # The threshold is in tenths.
     systemd-analyze security --offline=true --threshold=20 "$unit" | tail -n 1

@@ -16,7 +16,7 @@ static ALLOCATOR: Allocator = Allocator {};
 
 /// Keeps applications supplied with fresh keys, relayed over several paths of key-generating links.
 #[derive(Parser)]
-#[command(name = "keybraid", version)]
+#[command(name = "keybraid", version = command::VERSION)]
 struct Cli {
     #[command(flatten)]
     process: Process,
@@ -40,6 +40,7 @@ enum Command {
     Bundle(commands::bundle::Args),
     Admin(commands::admin::Args),
     Request(commands::request::Args),
+    StorageKey(commands::storage_key::Args),
     Load(commands::load::Args),
     Check(commands::check::Args),
     Bench(commands::bench::Args),
@@ -74,6 +75,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Bundle(args) => commands::bundle::run(args),
         Command::Admin(args) => commands::admin::run(args),
         Command::Request(args) => commands::request::run(args),
+        Command::StorageKey(args) => commands::storage_key::run(args),
         Command::Links(args) => commands::links::run(args),
         Command::Key(args) => commands::key::run(args),
         Command::Proxy(args) => commands::proxy::run(args),

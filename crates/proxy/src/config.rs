@@ -62,10 +62,15 @@ impl Config {
 
     /// Relative paths start from `folder`.
     pub fn parse(text: &str, folder: &Path) -> Result<Self> {
+        keybraid_tls::refuse_pin(text)?;
         let mut config: Self = toml::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))?;
         let Self { ca, cert, key, peer_ca, outbound, .. } = &mut config;
         let others = outbound.iter_mut().flat_map(|it| it.cert.iter_mut().chain(&mut it.key));
-        [ca, cert, key].into_iter().chain(peer_ca).chain(others).for_each(|path| *path = folder.join(&path));
+        [ca, cert, key]
+            .into_iter()
+            .chain(peer_ca)
+            .chain(others)
+            .for_each(|path| *path = keybraid_tls::beside(folder, path));
         config.check()?;
         Ok(config)
     }

@@ -32,6 +32,7 @@ pub mod search;
 mod setup;
 pub mod simulate;
 pub mod status;
+pub mod storage_key;
 mod thaw;
 mod trace;
 pub mod tunnel;

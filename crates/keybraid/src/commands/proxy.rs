@@ -34,6 +34,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
     }
+    keybraid_node::memory::protect()?;
     let threads = std::thread::available_parallelism()?.get().min(MOST_KEY_THREADS);
     let carriers = Builder::new_multi_thread().thread_name("streams").enable_all().build()?;
     let keys =

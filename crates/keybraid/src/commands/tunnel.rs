@@ -32,6 +32,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.guard {
         return Agent::guard(&args.config).await.map(|()| ExitCode::SUCCESS);
     }
+    keybraid_node::memory::protect()?;
     let agent = Agent::new(Config::read(&args.config)?)?;
     if args.check {
         let refusals = agent.refusals().await?;

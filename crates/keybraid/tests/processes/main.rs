@@ -28,6 +28,7 @@ mod harness;
 mod held_back;
 mod history;
 mod hosts;
+mod hsm;
 mod hybrid;
 mod last_copies;
 mod monitoring;

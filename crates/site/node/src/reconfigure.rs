@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keybraid_config::spread::Pieces;
 use keybraid_config::{
-    Delta, Edition, Head, Loaded, PieceText, Refused, Revision, SharedFile, Update, amended, change,
+    Delta, Edition, Folder, Head, Loaded, PieceText, Refused, Revision, SharedFile, Update, amended, change,
     erase_masks_before, expecting, revoked_by, save_editions, setting_aside,
 };
 use keybraid_https::Server;
@@ -244,6 +244,15 @@ impl Reconfigurer {
                 tokio::time::sleep(SAVE_AGAIN_AFTER).await;
             }
         }
+    }
+
+    /// Works on the node's files between changes.
+    pub async fn with_files<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Folder) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (_turn, config) = (self.files.lock().await, self.current());
+        spawn_blocking(move || work(&config.folder)).await?
     }
 
     pub fn current(&self) -> Arc<Loaded> {

@@ -59,22 +59,12 @@ impl Store {
         identity: &[u8],
         retention: Retention,
     ) -> Result<(Self, Records), StoreError> {
-        Self::open_within(FORMAT..=FORMAT, node, dir, identity, retention)
+        Self::open_within(FORMAT..=FORMAT, node, dir, (identity, None), retention)
     }
 
-    /// The same, but it leaves a folder in any of these formats as it is, and gives any other the first.
+    /// The same, but it leaves a folder in any of these formats as it is, and gives any other the first. `next` is an
+    /// identity that a [change](KeyChanger) may have put some or all of it under.
     pub fn open_within(
-        formats: RangeInclusive<i32>,
-        node: Option<&Config>,
-        dir: &Path,
-        identity: &[u8],
-        retention: Retention,
-    ) -> Result<(Self, Records), StoreError> {
-        Self::open_amid_change(formats, node, dir, (identity, None), retention)
-    }
-
-    /// The same. `next` is an identity that a [change](KeyChanger) may have put some or all of it under.
-    pub fn open_amid_change(
         formats: RangeInclusive<i32>,
         node: Option<&Config>,
         dir: &Path,

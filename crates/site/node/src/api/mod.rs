@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use crate::callers::Callers;
 use crate::change_trail::ChangeTrail;
 use crate::current::Current;
+use crate::custody::{Sealed, TokenWatch};
 use crate::descriptors::Allowance;
 use crate::engine::EngineHandle;
 use crate::expiry::DueCallers;
@@ -50,6 +51,7 @@ pub struct Api {
     due_callers: Arc<DueCallers>,
     audit: AuditReader,
     disk: Disk,
+    token: TokenWatch,
     /// What the next approved order must repeat.
     ticket: AtomicU64,
     pub reconfigurer: Arc<Reconfigurer>,
@@ -98,11 +100,16 @@ impl Api {
         let reconfigurer = Reconfigurer::new(config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
+        let token = TokenWatch::default();
+        tokio::spawn(token.clone().keep_probing(config.clone()));
+        let (store, gateway) = (audit.key_changer(), keys.gateway().state.clone());
+        tokio::spawn(Sealed { store, gateway, files: reconfigurer.clone() }.keep_changing_keys());
         let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let gate = watch::Sender::new(Gate::new(Instant::now(), unix_ms));
         let ticket = AtomicU64::new(rand::random());
         Arc::new(Self {
             ticket,
+            token,
             callers,
             due_callers,
             engine,

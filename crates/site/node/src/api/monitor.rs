@@ -48,6 +48,10 @@ impl Api {
         if self.audit.last_found_loss().is_some_and(|at| at.elapsed() < TRAIL_GAP_LASTS) {
             report.status.alarms.push(Alarm { kind: AlarmKind::TrailGap, about });
         }
+        report
+            .status
+            .alarms
+            .extend(self.token.is_down().then_some(Alarm { kind: AlarmKind::HsmDown, about }));
         for (reason, count) in self.keys.own_refusals() {
             *report.status.counters.refusals.entry(reason).or_default() += count;
         }

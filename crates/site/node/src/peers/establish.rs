@@ -228,7 +228,8 @@ async fn handshake_out(
     let connector = TlsConnector::from(tls);
     // The certificate is checked against the node's name, so the host's does not matter.
     let host = ServerName::from(socket.peer_addr()?.ip());
-    greet(connector.connect(host, Socket(socket)).await?.into(), &config, drain).await
+    greet(keybraid_tls::handshake(connector.connect(host, Socket(socket))).await?.into(), &config, drain)
+        .await
 }
 
 async fn greet(mut stream: Stream, config: &Loaded, drain: Option<&Drain>) -> Result<Established> {

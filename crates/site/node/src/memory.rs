@@ -1,0 +1,33 @@
+//! Key is all over the heap, so the whole process is kept out of core dumps and swap.
+
+use anyhow::{Context, Result};
+use rlimit::Resource;
+
+/// For any program that holds key for long.
+pub fn protect() -> Result<()> {
+    Resource::CORE.set(0, 0).context("cannot turn off core dumps")?;
+    // The limit alone does not stop a dump that is piped to a program.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    #[cfg(target_os = "linux")]
+    if lock().is_err() && std::fs::read_to_string("/proc/swaps").is_ok_and(|list| list.lines().count() > 1) {
+        tracing::warn!(
+            "memory is not locked, so key may be written to swap. Allow it with `LimitMEMLOCK=infinity`, `ulimit -l \
+             unlimited` or CAP_IPC_LOCK"
+        );
+    }
+    Ok(())
+}
+
+/// Each page is locked as it is first used. The allocator can then give none back: journal/decisions/keys-in-an-hsm.md.
+#[cfg(target_os = "linux")]
+fn lock() -> std::io::Result<()> {
+    use rustix::mm::{MlockAllFlags as Flags, mlockall};
+    // Under any limit that binds, a later allocation would fail. A limit of 0 lets only CAP_IPC_LOCK through, which none binds.
+    let (soft, hard) = Resource::MEMLOCK.get()?;
+    Resource::MEMLOCK.set(if hard == rlimit::INFINITY { hard } else { 0 }, hard)?;
+    mlockall(Flags::CURRENT | Flags::FUTURE | Flags::ONFAULT).or_else(|cause| {
+        Resource::MEMLOCK.set(soft, hard)?;
+        Err(cause.into())
+    })
+}
