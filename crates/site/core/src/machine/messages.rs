@@ -112,6 +112,8 @@ pub(crate) enum Order {
     Stock(NodeId, Grade, u64),
     /// The node has stopped, and never issued these. Each has its destination.
     Unissued(Vec<(NodeId, KeyId)>),
+    /// The copy has had every record up to this name.
+    CopiedTo(RecordKey),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
+use super::copy::Incoming;
 use super::in_flight::InFlight;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record, Records};
@@ -165,20 +166,14 @@ impl Disk {
     }
 
     /// Makes the disk hold just `copy`, in one commit with `batch`.
-    pub fn replace(&mut self, port: &Port, mut copy: Records, mut batch: Batch) -> u64 {
-        self.records.iter().for_each(|held| self.overwritten.keep(port.config.id, held, &copy));
+    pub fn replace(&mut self, port: &Port, copy: Incoming, mut batch: Batch) -> u64 {
+        let (none, key) = (Records::new(), Record::Position.key());
+        let held = self.records.as_ref().unwrap_or(&none);
+        let mut changes = copy.finish(held);
+        self.overwritten.keep(port.config.id, held, &changes);
+        let position = changes.remove(&key).unwrap_or_else(|| held.get(&key).map(|it| Secret::clone(it)));
         self.review_overwritten(port);
-        let (held, key) = (self.records.iter().flatten(), Record::Position.key());
-        let position = copy.remove(&key);
-        for (key, value) in held {
-            match copy.get(key) {
-                Some(new) if new == value => drop(copy.remove(key)),
-                Some(_) => {}
-                None => batch.writes.push((key.clone(), None)),
-            }
-        }
-        batch.writes.extend(copy.into_iter().map(|(key, value)| (key, Some(Arc::unwrap_or_clone(value)))));
-        batch.writes.extend(position.map(|position| (key, Some(Arc::unwrap_or_clone(position)))));
+        batch.writes.extend(changes.into_iter().chain([(key, position)]));
         self.place = Place::default();
         self.preload.start_afresh();
         self.write(batch)

@@ -11,7 +11,7 @@ use crate::machine::lateness::Transit;
 use crate::machine::messages::{Call, Follow, Lead, Order, ToPartner};
 use crate::machine::parts::Parts;
 use crate::machine::port::Port;
-use crate::machine::replication::disk::apply;
+use crate::machine::replication::copy::Incoming;
 use crate::machine::replication::standby::{IDLE_BEAT, OVERDUE};
 use crate::quorum::list_hash;
 use crate::wire::RunId;
@@ -48,7 +48,7 @@ pub(in crate::machine) struct Following {
     /// The commit that is arriving.
     batch: Batch,
     /// The copy that is arriving.
-    copy: Option<Records>,
+    copy: Option<Incoming>,
     /// Each write that is not yet durable, and the last `Lead` that does not depend on it.
     unsynced: VecDeque<(u64, u64)>,
     calls: Vec<Call>,
@@ -131,12 +131,15 @@ impl Following {
     }
 
     fn obey(&mut self, parts: &mut Parts, order: Order) {
+        let none = Records::new();
+        let own = parts.disk.records().unwrap_or(&none);
         match (order, &mut self.copy) {
-            (Order::Copy, copy) => *copy = Some(Records::new()),
-            (Order::Write(key, value), Some(copy)) => apply(copy, [(key, value)]),
+            (Order::Copy, copy) => *copy = Some(Incoming::default()),
+            (Order::Write(key, value), Some(copy)) => copy.on_write(own, key, value),
+            (Order::CopiedTo(last), Some(copy)) => copy.on_part(own, last),
             (Order::Write(key, value), None) => self.batch.writes.push((key, value)),
             (Order::Audit(entry), _) => self.batch.audit.push(entry),
-            (Order::Commit, Some(_)) | (Order::Copied, None) => {}
+            (Order::Commit, Some(_)) | (Order::Copied | Order::CopiedTo(_), None) => {}
             (Order::Commit, None) => {
                 self.unsynced.push_back((parts.disk.write(std::mem::take(&mut self.batch)), self.received));
             }
@@ -184,7 +187,10 @@ impl Following {
                 calls.answer(port, id, Err(Denied::Refused(Refusal::CatchingUp)));
             }
         }
-        let could_win = election.view().standbys.contains(&port.member()) && election.could_win(port);
+        // It is no cover, and is handed nothing, while it would have to load a backlog before it served.
+        let could_win = !disk.preload.is_behind()
+            && election.view().standbys.contains(&port.member())
+            && election.could_win(port);
         let wanted = list_hash(&port.config.witnesses);
         self.owes_answer |= (could_win, wanted) != (self.reported.1, self.reported.2);
         while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {

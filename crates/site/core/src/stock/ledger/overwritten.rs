@@ -58,23 +58,27 @@ impl Overwritten {
         self.0.is_empty()
     }
 
-    /// The `new` records are about to replace the `old`.
-    pub fn keep(&mut self, me: NodeId, old: &Records, new: &Records) {
+    /// These `changes` are about to be made to the `old` records.
+    pub fn keep(&mut self, me: NodeId, old: &Records, changes: &BTreeMap<RecordKey, Option<Secret>>) {
+        let new = |name: &RecordKey| changes.get(name).map_or(old.get(name).map(|it| &**it), Option::as_ref);
         let mut marks = BTreeMap::new();
         let mut is_skipped = |stock, serials: Range<u64>| {
-            let watermark = || skipped(new.get(&Record::Watermark(stock).key()).map(|it| &**it));
-            let ranges = marks.entry(stock).or_insert_with(watermark);
+            let ranges = marks.entry(stock).or_insert_with(|| skipped(new(&Record::Watermark(stock).key())));
             ranges.iter().any(|it| it.start < serials.end && serials.start < it.end)
         };
-        let [had, has] = [(old, new), (new, old)].map(|(these, others)| {
-            let changed = Preload::names().into_iter().flat_map(|names| these.range(names));
-            let changed = changed.filter(|(name, value)| {
-                others.get(*name) != Some(value)
-                    && Preload::serials_of(name).is_some_and(|(stock, serials)| is_skipped(stock, serials))
-            });
-            let records = changed.map(|(name, value)| (name.clone(), value.clone())).collect();
-            Preload::default().take(me, &records).unwrap_or_default()
-        });
+        let names = Vec::from_iter(changes.keys().filter(|name| {
+            Preload::serials_of(name).is_some_and(|(stock, serials)| is_skipped(stock, serials))
+        }));
+        let load = |records: Records| Preload::default().take(me, &records).unwrap_or_default();
+        let had =
+            load(names.iter().filter_map(|&name| Some((name.clone(), old.get(name)?.clone()))).collect());
+        let is_near = |name: &&RecordKey| {
+            Preload::serials_of(name).is_some_and(|(stock, serials)| {
+                had.find_account(stock).is_some_and(|it| it.in_range(serials).next().is_some())
+            })
+        };
+        let near = names.into_iter().filter(is_near);
+        let has = load(near.filter_map(|name| Some((name.clone(), new(name)?.clone().into()))).collect());
         for (stock, account) in had.accounts {
             for (untagged, held) in account.entries {
                 if may_be_issued(me, stock, &held)

@@ -87,6 +87,11 @@ impl Preload {
         if has_more { self.next_step } else { Micros::MAX }
     }
 
+    /// Whether a run that started now would first have to load a backlog.
+    pub fn is_behind(&self) -> bool {
+        self.building.as_ref().is_some_and(|building| !building.unseen.is_empty())
+    }
+
     /// Loads all that is left.
     pub fn finish(&mut self, me: NodeId, records: &Records) -> Result<(), DamagedRecord> {
         let building = self.building.get_or_insert_with(Building::new);

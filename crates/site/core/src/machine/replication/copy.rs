@@ -1,0 +1,107 @@
+//! A copy of the partner's disk, as it arrives. Each part is compared with this disk at once, and only what differs is kept.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use crate::journal::Records;
+use crate::{RecordKey, Secret};
+
+/// The writes that would make this disk the same as the partner's.
+pub(in crate::machine) type Changes = BTreeMap<RecordKey, Option<Secret>>;
+
+#[derive(Default)]
+pub(in crate::machine) struct Incoming {
+    /// The last name that has been compared.
+    compared_to: Option<RecordKey>,
+    changes: Changes,
+    /// The partner's records beyond that.
+    beyond: BTreeMap<RecordKey, Secret>,
+}
+
+impl Incoming {
+    /// It is from a part, or from a commit that the partner has made meanwhile.
+    pub fn on_write(&mut self, own: &Records, name: RecordKey, value: Option<Secret>) {
+        match value {
+            _ if self.compared_to.as_ref() >= Some(&name) => {
+                self.compare(own.get(&name).map(|it| &**it), name, value)
+            }
+            Some(value) => _ = self.beyond.insert(name, value),
+            None => _ = self.beyond.remove(&name),
+        }
+    }
+
+    /// The partner has sent every record up to this name.
+    pub fn on_part(&mut self, own: &Records, last: RecordKey) {
+        if self.compared_to.as_ref() < Some(&last) {
+            self.compare_up_to(own, Included(&last));
+            self.compared_to = Some(last);
+        }
+    }
+
+    pub fn finish(mut self, own: &Records) -> Changes {
+        self.compare_up_to(own, Unbounded);
+        self.changes
+    }
+
+    fn compare_up_to(&mut self, own: &Records, last: Bound<&RecordKey>) {
+        let theirs = Vec::from_iter(self.beyond.extract_if((Unbounded, last.cloned()), |_, _| true));
+        let first = self.compared_to.clone().map_or(Unbounded, Excluded);
+        let mut own = own.range((first, last.cloned())).peekable();
+        for (name, value) in theirs {
+            while let Some((gone, _)) = own.next_if(|(it, _)| **it < name) {
+                self.changes.insert(gone.clone(), None);
+            }
+            let held = own.next_if(|(it, _)| **it == name).map(|(_, held)| &**held);
+            self.compare(held, name, Some(value));
+        }
+        self.changes.extend(own.map(|(gone, _)| (gone.clone(), None)));
+    }
+
+    fn compare(&mut self, held: Option<&Secret>, name: RecordKey, value: Option<Secret>) {
+        match held == value.as_ref() {
+            true => _ = self.changes.remove(&name),
+            false => _ = self.changes.insert(name, value),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::super::disk::apply;
+    use super::*;
+
+    fn records(pairs: BTreeMap<u8, u8>) -> Records {
+        pairs.into_iter().map(|(name, value)| (vec![name], Secret::copy_of(&[value]).into())).collect()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        /// Release 0.4.0 marks the end of no part.
+        #[test]
+        fn the_changes_are_just_what_differs_whatever_is_committed_meanwhile(
+            own in prop::collection::btree_map(0..24u8, 0..2u8, 0..24),
+            theirs in prop::collection::btree_map(0..24u8, 0..2u8, 0..24),
+            commits in prop::collection::vec((0..24u8, prop::option::of(0..2u8), any::<bool>()), 24),
+        ) {
+            let (mut own, mut theirs, mut incoming) = (records(own), records(theirs), Incoming::default());
+            for (part, (name, value, marks_end)) in (0..).zip(commits) {
+                if let Some(value) = theirs.get(&vec![part]) {
+                    incoming.on_write(&own, vec![part], Some(Secret::clone(value)));
+                }
+                if marks_end {
+                    incoming.on_part(&own, vec![part]);
+                }
+                let value = value.map(|it| Secret::copy_of(&[it]));
+                incoming.on_write(&own, vec![name], value.clone());
+                apply(&mut theirs, [(vec![name], value)]);
+            }
+            let changes = incoming.finish(&own);
+            prop_assert!(changes.iter().all(|(name, value)| own.get(name).map(|it| &**it) != value.as_ref()));
+            apply(&mut own, changes);
+            prop_assert_eq!(own, theirs);
+        }
+    }
+}
