@@ -1,11 +1,12 @@
 //! `A` fails between two steps of a call with a token. Its recovery node is `R4`.
 
-use keybraid_core::wire::{MachineMessage, Packet, RecorderMessage};
+use keybraid_core::wire::{AFTER_0_4, MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, Micros, NodeId, SECOND, Served};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
 use crate::net::*;
+use crate::recovery::estates::set_protocol;
 
 const HEIR: NodeId = R4;
 const NAMES: [&str; 3] = ["master-0", "master-1", "slave-1"];
@@ -210,17 +211,21 @@ fn assert_gets_no_keys(net: &mut Net, call: &Pair) {
 }
 
 const KEY_RECORD: u8 = 5;
+/// The last protocol under which a key with a token has such a record.
+pub const WITH_OWN_RECORDS: u32 = AFTER_0_4 - 1;
 
 /// W906. Both disks are left with what release 0.3.0 would have stored.
 #[test]
 fn nor_does_one_of_release_0_3_0_whose_collected_keys_have_no_deed() {
     for (pair, is_recovered) in pairs().iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut net, call) = (Net::warm(), with_token(pair).with(|it| it.count = 4));
+        set_protocol(&mut net, WITH_OWN_RECORDS);
         guard(&mut net);
         let mut first = net.ask(&call).unwrap();
         first.keys.truncate(2);
         net.collect(pair, &first).unwrap();
         net.wait(10 * SECOND);
+        set_protocol(&mut net, AFTER_0_4);
         let machines = [A, net.recorder(A).unwrap()];
         let outages = machines.map(|node| net.kill(node, DiskFate::Kept));
         for (node, (id, _)) in machines.iter().flat_map(|node| first.keys.iter().map(move |it| (*node, it))) {
@@ -229,7 +234,7 @@ fn nor_does_one_of_release_0_3_0_whose_collected_keys_have_no_deed() {
         }
         for (name, value) in net.world().records_mut(A.into()).unwrap() {
             if name[0] == KEY_RECORD {
-                let shows_endings = value.len() - 2;
+                let shows_endings = value.len() - 3;
                 value.expose_mut()[shows_endings] = 0;
             }
         }
@@ -317,16 +322,18 @@ fn a_site_that_returns_keeps_a_refused_calls_key_that_a_retry_has_had_elsewhere(
 fn so_it_does_if_release_0_3_0_had_withdrawn_that_key() {
     const WITHDRAWN: u8 = 2;
     let mut net = Net::warm();
+    set_protocol(&mut net, WITH_OWN_RECORDS);
     guard(&mut net);
     let call = recovered(&refuse(&mut net, &Pair::a_to_b()));
     let outage = net.begin(power_cut());
+    set_protocol(&mut net, AFTER_0_4);
     net.wait(15 * SECOND);
     let keys = retry(&mut net, &call).unwrap();
     let id = keys.keys[0].0.untagged();
     let mut records = net.world().records_mut(A.into()).unwrap().iter_mut();
     let (_, value) =
         records.find(|(name, _)| name[0] == KEY_RECORD && name.ends_with(id.0.as_bytes())).unwrap();
-    *value = keybraid_core::Secret::concat(&[&value.expose()[..value.len() - 5], &[WITHDRAWN, 1, 0]]);
+    *value = keybraid_core::Secret::concat(&[&value.expose()[..value.len() - 6], &[WITHDRAWN, 1, 0]]);
     net.end(outage);
     net.wait(30 * SECOND);
     net.collect_within(SECOND, &call, &keys);

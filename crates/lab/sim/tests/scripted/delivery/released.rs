@@ -6,7 +6,9 @@ use keybraid_core::*;
 use keybraid_sim::world::{Delivery, DiskFate, Request};
 use keybraid_store::convert::Conversion;
 
+use crate::mid_call::WITH_OWN_RECORDS;
 use crate::net::*;
+use crate::recovery::estates::set_protocol;
 
 /// Written by that release at node 5, for one key and the token `[1; 16]`.
 const RECORD: (&[u8], &[u8]) = (
@@ -61,6 +63,7 @@ fn a_token_that_only_memos_have_is_converted() {
     const KEY_RECORD: u8 = 5;
     for (slave_node, holders) in [(B, &[B][..]), (A, &[R1, R2])] {
         let mut net = Net::warm();
+        set_protocol(&mut net, WITH_OWN_RECORDS);
         let call = Pair::new(0, A, slave_node).with(|it| it.retry = Some([7; 16]));
         let joined = net.rekey(&Pair::new(1, A, A)).keys[0].0.untagged();
         let ask = |to: &NodeId| {
@@ -68,6 +71,7 @@ fn a_token_that_only_memos_have_is_converted() {
         };
         let parts = Vec::from_iter(holders.iter().map(ask).map(|it| it.unwrap().keys.remove(0)));
         net.wait(10 * SECOND);
+        set_protocol(&mut net, wire::AFTER_0_4);
         let recorder = net.recorder(A).unwrap();
         let outages = [A, recorder].map(|node| net.kill(node, DiskFate::Kept));
         net.world().records_mut(recorder.into()).unwrap().retain(|name, _| name[0] != RECORDED_RECORD);

@@ -10,7 +10,7 @@ use crate::encoding::encode_secret;
 use crate::journal::{self, Record, Records};
 use crate::machine::api::Action;
 use crate::machine::port::Port;
-use crate::stock::{Ledger, Overwritten, Preload};
+use crate::stock::{Ledger, Overwritten, Preload, stocks_in_log};
 use crate::succession::Place;
 use crate::view::register::Note;
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
@@ -119,8 +119,12 @@ impl Disk {
     pub fn is_pledged(&self, batch: &Batch) -> bool {
         let has_pledge =
             |stock| self.records().is_some_and(|it| it.contains_key(&Record::Pledge(stock).key()));
-        batch.writes.iter().any(|(key, _)| {
-            matches!(journal::decode(key), Some(Record::Key(stock, _) | Record::Page(stock, _) | Record::Pledge(stock)) if has_pledge(stock))
+        batch.writes.iter().any(|(key, value)| match (journal::decode(key), value) {
+            (Some(Record::Key(stock, _) | Record::Page(stock, _) | Record::Pledge(stock)), _) => {
+                has_pledge(stock)
+            }
+            (Some(Record::Log(_)), Some(log)) => stocks_in_log(log.expose()).any(has_pledge),
+            _ => false,
         })
     }
 

@@ -169,11 +169,11 @@ impl Ledger {
             && env.journal.is_over(&self.sweeps.commit)
             && let Some(mut place) = self.sweeps.places.pop_front()
         {
-            let (stock, mut due) = (place.stock, Vec::new());
+            let (stock, mut due, mut newly_revoked) = (place.stock, Vec::new(), Vec::new());
             let sources_turn_ends = self.sweeps.revoked_at.max(env.started_at) + SOURCES_TURN;
             let may_be_behind = self.may_be_behind(env, stock);
             let (begun_at, account) = (self.sweeps.begun_at, self.account(stock));
-            let mut rest = account.entries.range_mut((place.after, Unbounded));
+            let mut rest = account.entries.range((place.after, Unbounded));
             while seen < SEEN_PER_STEP
                 && ended + due.len() < ENDED_PER_STEP
                 && let Some((&untagged, held)) = rest.next()
@@ -183,7 +183,10 @@ impl Ledger {
                 let expiry = match held.stored.is_revoked(env) && !is_left_to_source {
                     _ if held.is_pad => Micros::MAX,
                     true if is_waiting_here(env, stock, held) => {
-                        *held.sources_turn_ends.get_or_insert(sources_turn_ends)
+                        held.sources_turn_ends.unwrap_or_else(|| {
+                            newly_revoked.push(untagged);
+                            sources_turn_ends
+                        })
                     }
                     true => 0,
                     false if held.stored.dropped.is_some() && env.is_retired(stock.source) => 0,
@@ -198,7 +201,12 @@ impl Ledger {
                     }
                 }
             }
-            if rest.next().is_some() {
+            let has_more = { rest }.next().is_some();
+            for untagged in newly_revoked {
+                account.entries.get_mut(&untagged).expect("it was just seen").sources_turn_ends =
+                    Some(sources_turn_ends);
+            }
+            if has_more {
                 self.sweeps.places.push_back(place);
             } else {
                 account.is_being_swept = false;

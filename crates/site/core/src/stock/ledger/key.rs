@@ -192,7 +192,7 @@ impl ReadyKey {
 }
 
 /// What this run knows of whether a key has gone to its slave from this node.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
     /// This run bound it, and has put it in no reply.
     Fresh,
@@ -206,7 +206,7 @@ pub(crate) enum State {
     Sent(Reply),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reply {
     pub(super) token: Option<RetryToken>,
     /// The slave may have had the key before.
@@ -251,7 +251,7 @@ pub(crate) struct HeldKey {
 }
 
 /// Whether a key has a token, and which of its wraps it has. That is what another machine could act on, given its deed.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Ties(bool, Option<u8>);
 
 impl Ties {
@@ -260,7 +260,56 @@ impl Ties {
     }
 }
 
+/// All of a [`HeldKey`] but what is stored.
+pub(super) type Unstored = (State, Micros, [bool; 4], Ties, Option<Micros>, u64);
+
 impl HeldKey {
+    pub(super) fn unstored(&self) -> Unstored {
+        let Self {
+            stored: _,
+            state,
+            since,
+            may_be_issued_later,
+            is_own,
+            has_own_record,
+            last_ties,
+            is_pad,
+            sources_turn_ends,
+            deposit,
+        } = *self;
+        (
+            state,
+            since,
+            [may_be_issued_later, is_own, has_own_record, is_pad],
+            last_ties,
+            sources_turn_ends,
+            deposit,
+        )
+    }
+
+    pub(super) fn of(stored: StoredKey, unstored: Unstored) -> Self {
+        let (
+            state,
+            since,
+            [may_be_issued_later, is_own, has_own_record, is_pad],
+            last_ties,
+            sources_turn_ends,
+            deposit,
+        ) = unstored;
+        Self {
+            stored,
+            state,
+            since,
+            may_be_issued_later,
+            is_own,
+            has_own_record,
+            last_ties,
+            is_pad,
+            sources_turn_ends,
+            deposit,
+        }
+    }
+
     pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
         let may_be_issued_later = stored.issued.is_none();
         Self {

@@ -3,9 +3,11 @@
 //! A standby [loads](super::preload) a key again whenever its records change, so `unload` must undo all that `load` does.
 //! Anything that few keys need is left until the run starts.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use super::{HeldKey, Ledger, Promise, State, StoredKey};
+use super::storage::Log;
+use super::{HeldKey, Ledger, Promise, State, StoredKey, pages};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
@@ -45,6 +47,49 @@ impl Ledger {
         let is_pad = self.pads.contains_key(&(stock, untagged));
         let held = HeldKey { is_pad, ..HeldKey::new(0, stored, State::Loaded, has_own_record) };
         self.account(stock).insert(untagged, held, stock.source == me);
+    }
+
+    /// Returns how many keys it holds, or `None` if it is damaged. Keys' own records come first.
+    pub(super) fn load_page(&mut self, me: NodeId, stock: StockId, page: u64, value: &[u8]) -> Option<usize> {
+        let keys = pages::decode(pages::id_at(stock, page.checked_mul(pages::PAGE_KEYS)?), value)?;
+        let count = keys.len();
+        for (untagged, stored) in keys {
+            if self.get(stock, untagged).is_none() {
+                self.load(me, stock, untagged, stored, false);
+            }
+        }
+        Some(count)
+    }
+
+    /// Every log on the disk, by its number. They come last, and may be loaded again. Fails with one that is damaged.
+    pub(super) fn load_logs(&mut self, me: NodeId, logs: BTreeMap<u64, &[u8]>) -> Result<(), u64> {
+        let mut last_lines = BTreeMap::new();
+        for (&number, value) in &logs {
+            for (stock, lines) in postcard::from_bytes::<Log>(value).or(Err(number))? {
+                last_lines.extend(
+                    lines.into_iter().map(|(serial, line)| ((stock, pages::id_at(stock, serial)), line)),
+                );
+            }
+        }
+        let stale = last_lines.keys().map(|(stock, untagged)| (*stock, pages::page_of(*untagged))).collect();
+        let numbers =
+            logs.keys().next().zip(logs.keys().next_back()).map_or(0..0, |(first, last)| *first..last + 1);
+        self.storage.load(numbers, stale);
+        for ((stock, untagged), line) in last_lines {
+            if self.get(stock, untagged).is_some_and(|held| !held.has_own_record) {
+                self.unsettled.remove(&(stock, untagged));
+                if let Some((HeldKey { stored, .. }, line)) = self.unload_key(me, stock, untagged).zip(line) {
+                    self.load(
+                        me,
+                        stock,
+                        untagged,
+                        line.with(untagged, stored.key, stored.tag_key, stored.paths),
+                        false,
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Leaves a ready key of this source as a run that started from the disk would find it.

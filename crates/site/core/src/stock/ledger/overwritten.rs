@@ -71,7 +71,8 @@ impl Overwritten {
         }));
         let load = |records: Records| Preload::default().take(me, &records).unwrap_or_default();
         let had =
-            load(names.iter().filter_map(|&name| Some((name.clone(), old.get(name)?.clone()))).collect());
+            names.iter().filter_map(|&name| old.get_key_value(name)).chain(old.range(Preload::log_names()));
+        let had = load(had.map(|(name, value)| (name.clone(), value.clone())).collect());
         let is_near = |name: &&RecordKey| {
             Preload::serials_of(name).is_some_and(|(stock, serials)| {
                 had.find_account(stock).is_some_and(|it| it.in_range(serials).next().is_some())
@@ -80,7 +81,7 @@ impl Overwritten {
         let near = names.into_iter().filter(is_near);
         let has = load(near.filter_map(|name| Some((name.clone(), new(name)?.clone().into()))).collect());
         for (stock, account) in had.accounts {
-            for (untagged, held) in account.entries {
+            for (untagged, held) in account.entries.into_keys() {
                 if may_be_issued(me, stock, &held)
                     && has.get(stock, untagged).is_none()
                     && is_skipped(stock, untagged.serial()..untagged.serial() + 1)

@@ -74,7 +74,7 @@ impl Ledger {
         }
         match held.has_own_record {
             true => self.unstored.push((stock, id.untagged())),
-            false => self.pages.touch(stock, id.untagged()),
+            false => self.storage.touch((stock, id.untagged())),
         }
     }
 
@@ -124,7 +124,7 @@ impl Ledger {
         let (untagged, is_short) =
             (claim.id.untagged(), claim.master.len().max(claim.slave.len()) <= MAX_NAME_BYTES);
         let account = self.accounts.entry(stock).or_default();
-        let Some(HeldKey { stored, .. }) = account.entries.get_mut(&untagged).map(Box::as_mut) else {
+        let Some(HeldKey { stored, .. }) = account.entries.get_mut(&untagged) else {
             return;
         };
         let is_awaited = stored.issued.is_none() && stored.key.is_some() && stored.stage.is_read();

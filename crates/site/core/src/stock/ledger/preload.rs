@@ -16,6 +16,9 @@ use crate::{DamagedRecord, Grade, KeyId, MILLISECOND, Micros, NodeId, RecordKey,
 
 const KEYS_PER_STEP: usize = 1024;
 const STEP_SPACING: Micros = 3 * MILLISECOND;
+const PACKED_PER_STEP: usize = 32;
+/// As a node's.
+const TICK: Micros = 200 * MILLISECOND;
 const LEFT_ALONE: Micros = SECOND;
 
 type Page = (StockId, u64);
@@ -46,6 +49,12 @@ impl Preload {
         kinds.map(|record| record.key()[0]).map(|kind| vec![kind]..vec![kind + 1])
     }
 
+    /// It loads these only as it [finishes](Self::finish). They are few, and most are gone again by then.
+    pub fn log_names() -> Range<RecordKey> {
+        let kind = Record::Log(0).key()[0];
+        vec![kind]..vec![kind + 1]
+    }
+
     /// Those that the keys in such a record lie among.
     pub fn serials_of(name: &RecordKey) -> Option<(StockId, Range<u64>)> {
         page_named(name).map(|(stock, page)| (stock, serials_of_page(page)))
@@ -65,7 +74,7 @@ impl Preload {
     }
 
     pub fn discard(&mut self, mut ledger: Ledger) {
-        let keys = take(&mut ledger.accounts).into_values().flat_map(|account| account.entries).map(drop);
+        let keys = take(&mut ledger.accounts).into_values().flat_map(|account| account.entries.into_scrap());
         let replies = take(&mut ledger.retries).into_scrap();
         let pads =
             take(&mut ledger.pads).into_iter().map(drop).chain(take(&mut ledger.deposits).into_scrap());
@@ -81,6 +90,7 @@ impl Preload {
                 let building = self.building.get_or_insert_with(Building::new);
                 building.age(now);
                 building.advance(me, records, KEYS_PER_STEP);
+                building.pack(now);
             }
         }
         let has_more = !self.scrap.is_empty() || self.building.as_ref().is_some_and(Building::has_more);
@@ -97,6 +107,7 @@ impl Preload {
         let building = self.building.get_or_insert_with(Building::new);
         building.due.extend(take(&mut building.written).into_iter().flatten());
         building.advance(me, records, usize::MAX);
+        building.load_logs(me, records);
         building.damaged.clone().map_or(Ok(()), |name| Err(DamagedRecord(name)))
     }
 
@@ -119,6 +130,7 @@ struct Building {
     /// The pages that were last written in this second, and in the one before.
     written: [BTreeSet<Page>; 2],
     next_second: Micros,
+    next_tick: Micros,
     due: BTreeSet<Page>,
     damaged: Option<RecordKey>,
 }
@@ -166,6 +178,25 @@ impl Building {
             for (name, value) in own.chain(records.get_key_value(&name)).chain(deposits) {
                 keys += self.load(me, name, value);
             }
+        }
+    }
+
+    fn pack(&mut self, now: Micros) {
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.ledger.age_pages();
+        }
+        self.ledger.pack(PACKED_PER_STEP);
+    }
+
+    fn load_logs(&mut self, me: NodeId, records: &Records) {
+        let logs =
+            records.range(Preload::log_names()).filter_map(|(name, value)| match journal::decode(name)? {
+                Record::Log(number) => Some((number, value.expose())),
+                _ => None,
+            });
+        if let Err(number) = self.ledger.load_logs(me, logs.collect()) {
+            self.damaged.get_or_insert(Record::Log(number).key());
         }
     }
 

@@ -56,7 +56,7 @@ impl Account {
     pub fn in_range(&self, serials: Range<u64>) -> impl DoubleEndedIterator<Item = (KeyId, &HeldKey)> {
         let end = serials.end.min(self.end());
         let ids = (Excluded(KeyId::before(serials.start.min(end))), Included(KeyId::before(end)));
-        self.entries.range(ids).map(|(id, held)| (*id, &**held))
+        self.entries.range(ids).map(|(id, held)| (*id, held))
     }
 }
 
@@ -139,7 +139,7 @@ impl Ledger {
         account.terms.settle_counts(env, stock, may_be_behind);
         if std::mem::take(&mut account.terms.is_from_old_disk) {
             account.terms.store(env, stock);
-            self.store_pages(env);
+            self.storage.store(env, &self.accounts);
         }
         self.review_deeds(env, Some(stock));
     }

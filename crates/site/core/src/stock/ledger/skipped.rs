@@ -43,7 +43,12 @@ impl Offer {
 /// Whether a master may have this key of a loaded disk. One that the other end has sent again has no owner, but a record
 /// of its own.
 pub(super) fn may_be_issued(me: NodeId, stock: StockId, held: &HeldKey) -> bool {
-    held.stored.key.is_some() && (stock.source != me || held.stored.issued.is_some() || held.has_own_record)
+    let HeldKey { stored, has_own_record, .. } = held;
+    stored.key.is_some()
+        && (stock.source != me
+            || stored.issued.is_some()
+            || *has_own_record
+            || stored.stage.may_be_delivered())
 }
 
 fn parts_within(ranges: impl Iterator<Item = Range<u64>>, serials: &Range<u64>) -> Vec<Range<u64>> {

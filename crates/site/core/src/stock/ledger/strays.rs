@@ -142,7 +142,7 @@ impl Ledger {
         let led =
             self.accounts.iter().filter(|(stock, _)| stock.source == env.me() && !stock.is_for_guests());
         for (&stock, account) in led {
-            for HeldKey { stored: key, state, .. } in account.entries.values().map(Box::as_ref) {
+            for HeldKey { stored: key, state, .. } in account.entries.values() {
                 let Some(Issued { id, master, slave, .. }) = &key.issued else { continue };
                 let Some(history @ &History { home, .. }) = env.config.moves.of(slave) else { continue };
                 let may_be_read_away = key.stage.is_read()
