@@ -179,7 +179,8 @@ impl Inbound {
         while wire.0.unread().len() < size_of::<SessionId>() {
             wire.0.receive().await?;
         }
-        let id = SessionId(wire.0.consume(size_of::<SessionId>()).try_into()?);
+        let id = wire.0.consume(size_of::<SessionId>());
+        let id = SessionId(wire.0.bytes[id].try_into()?);
         let session =
             self.with_peer(peer, |peer| peer.sessions.get(&id).map(|it| (it.ring.clone(), it.users.clone())));
         let (ring, user) = session.context("its session is unknown here, as after a restart")?;

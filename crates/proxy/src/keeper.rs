@@ -115,7 +115,7 @@ impl Keeper {
                         ring.note_a_message();
                         end.spell_peer(&peer);
                         line = Some(way_back);
-                        if let (Says::Holding(Some(mark)), false) = (&message.says, is_master) {
+                        if !is_master && let Says::Holding(Some(mark)) | Says::Offer { holds: Some(mark), .. } = &message.says {
                             confirm(*mark);
                         }
                         end.receive(clock::now(), message)

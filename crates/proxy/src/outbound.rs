@@ -111,7 +111,7 @@ impl Pair {
         let (socket, tls) = Box::pin(self.address.call(tls)).await?.into_inner();
         drop(turn);
         let mut wire = wire::split(socket, tls.into())?;
-        wire.1.queue(&self.session.0)?;
+        wire.1.queue([&self.session.0])?;
         let mut stream = Stream::new(wire, self.ring.clone(), Side::Caller);
         stream.sender.send(Kind::Open, service.as_bytes()).await?;
         let fault = match stream.receiver.next().await {

@@ -11,7 +11,6 @@ use keybraid_exchange::lines::{Address, composed};
 use keybraid_exchange::monitor;
 use keybraid_exchange::protocol::Millis;
 use keybraid_https::listen;
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tracing::info;
@@ -99,10 +98,10 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    /// The streams themselves run on `carriers`.
-    pub fn start(settings: Settings, carriers: Handle) -> Result<Self> {
+    /// The streams themselves get threads of their own.
+    pub fn start(settings: Settings) -> Result<Self> {
         let mut proxy = Self {
-            room: Room::new(carriers)?,
+            room: Room::new()?,
             pairs: HashMap::new(),
             routes: HashMap::new(),
             inbound: None,

@@ -1,6 +1,6 @@
 //! The records of one direction of a stream, free of I/O. `FORMAT.md` defines them.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, Tag, UnboundKey};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 use keybraid_exchange::protocol::{Key, Mark};
 use zeroize::Zeroizing;
@@ -117,21 +117,19 @@ impl Direction {
         Self { binding, side, number: 0, cipher: None }
     }
 
-    /// `record` is room for a header, then the body, then room for a tag.
-    pub fn seal(&mut self, key: &PairKey, kind: Kind, record: &mut [u8]) {
-        assert!(record.len() <= MAX_RECORD_BYTES, "the body is too long for a record");
-        let (head, rest) = record.split_at_mut(HEADER_BYTES);
-        let (body, tag) = rest.split_at_mut(rest.len() - TAG_BYTES);
-        head.copy_from_slice(&Header { kind, body_bytes: body.len(), mark: key.mark }.to_bytes());
+    /// Seals a body in its place, and returns what goes before and after it.
+    pub fn seal(&mut self, key: &PairKey, kind: Kind, body: &mut [u8]) -> ([u8; HEADER_BYTES], Tag) {
+        assert!(body.len() <= MAX_BODY_BYTES, "the body is too long for a record");
+        let head = Header { kind, body_bytes: body.len(), mark: key.mark }.to_bytes();
         let (cipher, nonce) = self.next(key);
-        let sealed = cipher.seal_in_place_separate_tag(nonce, Aad::from(head), body);
-        tag.copy_from_slice(sealed.expect("the body is short enough for GCM").as_ref());
+        let tag = cipher.seal_in_place_separate_tag(nonce, Aad::from(head), body);
+        (head, tag.expect("the body is short enough for GCM"))
     }
 
     pub fn sealed(&mut self, key: &PairKey, kind: Kind, body: &[u8]) -> Vec<u8> {
-        let mut record = [&[0; HEADER_BYTES], body, &[0; TAG_BYTES]].concat();
-        self.seal(key, kind, &mut record);
-        record
+        let mut body = body.to_vec();
+        let (head, tag) = self.seal(key, kind, &mut body);
+        [&head, &body[..], tag.as_ref()].concat()
     }
 
     /// Takes one whole record, and returns its body, which stays in its place. After an error, end the connection.

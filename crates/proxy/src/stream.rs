@@ -1,7 +1,8 @@
 //! Carries one connection of an application, in both directions.
 
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,7 +22,7 @@ use crate::record::{
     BadRecord, Binding, Direction, HEADER_BYTES, Header, Kind, MAX_BODY_BYTES, Side, TAG_BYTES,
 };
 use crate::ring::{Entry, Ring};
-use crate::wire::{Reader, Writer, poll_read, with_scratch};
+use crate::wire::{BATCH_RECORDS, Reader, Writer, limit_backlog, poll_read, with_scratch};
 
 /// How often a quiet direction moves to the key in force, so that the other end can erase older ones.
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -45,6 +46,7 @@ pub struct Application(pub TcpStream);
 impl Application {
     pub fn new(socket: TcpStream) -> io::Result<Self> {
         SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        limit_backlog(&socket)?;
         socket.set_nodelay(true)?;
         Ok(Self(socket))
     }
@@ -145,7 +147,7 @@ impl Stream {
 }
 
 enum Turn {
-    /// A record with so long a body is queued.
+    /// So many of the application's bytes are queued.
     Sealed(usize),
     Closed,
     Quiet,
@@ -156,7 +158,7 @@ impl Sender {
     /// It waits for a key.
     pub async fn send(&mut self, kind: Kind, body: &[u8]) -> io::Result<()> {
         let entry = self.ring.until_in_force().await;
-        self.wire.queue(&self.records.sealed(&entry.key, kind, body))?;
+        self.wire.queue([&self.records.sealed(&entry.key, kind, body)])?;
         drop(entry);
         self.wire.flush().await
     }
@@ -173,17 +175,17 @@ impl Sender {
         loop {
             let turn = poll_fn(|cx| {
                 let Some(entry) = self.ring.in_force() else { return Poll::Ready(Ok(Turn::Paused)) };
-                with_scratch(|record| {
-                    match poll_read(&mut from, cx, &mut record[HEADER_BYTES..][..MAX_BODY_BYTES]) {
+                with_scratch(|room| {
+                    match poll_read(&mut from, cx, &mut room[..BATCH_RECORDS * MAX_BODY_BYTES]) {
                         Poll::Pending => heartbeat.poll_tick(cx).map(|_| Ok(Turn::Quiet)),
                         Poll::Ready(Err(cause)) => Poll::Ready(Err(Fault::Application(cause))),
                         Poll::Ready(Ok(0)) => Poll::Ready(Ok(Turn::Closed)),
                         Poll::Ready(Ok(count)) => {
-                            let record = &mut record[..HEADER_BYTES + count + TAG_BYTES];
-                            self.records.seal(&entry.key, Kind::Data, record);
-                            Poll::Ready(
-                                self.wire.queue(record).map(|()| Turn::Sealed(count)).map_err(Fault::Wire),
-                            )
+                            for body in room[..count].chunks_mut(MAX_BODY_BYTES) {
+                                let (head, tag) = self.records.seal(&entry.key, Kind::Data, body);
+                                self.wire.queue([&head, body, tag.as_ref()])?;
+                            }
+                            Poll::Ready(Ok(Turn::Sealed(count)))
                         }
                     }
                 })
@@ -207,39 +209,64 @@ impl Sender {
 
 impl Receiver {
     pub async fn next(&mut self) -> Result<(Kind, &[u8]), Fault> {
-        let header = loop {
-            match Header::of_whole_record(self.wire.unread())? {
-                Some(header) => break header,
+        loop {
+            match self.open()? {
+                Some((kind, body)) => return Ok((kind, &self.wire.bytes[body])),
                 None => self.wire.receive().await?,
             }
-        };
-        let record = self.wire.consume(header.record_bytes());
-        if let Some(last) = self.last.as_ref().filter(|last| last.key.mark == header.mark) {
-            return Ok((header.kind, self.records.open(&last.key, record)?));
         }
-        let entry = self.ring.find(header.mark, self.last.as_deref()).ok_or(BadRecord::UnknownKey)?;
-        let body = self.records.open(&entry.key, record)?;
-        self.ring.confirm(&entry);
-        self.last = Some(entry);
-        Ok((header.kind, body))
+    }
+
+    /// Opens the next record, if all of it has come, and says where its body is.
+    fn open(&mut self) -> Result<Option<(Kind, Range<usize>)>, BadRecord> {
+        let Some(header) = Header::of_whole_record(self.wire.unread())? else { return Ok(None) };
+        let place = self.wire.consume(header.record_bytes());
+        let record = &mut self.wire.bytes[place.clone()];
+        if let Some(last) = self.last.as_ref().filter(|last| last.key.mark == header.mark) {
+            self.records.open(&last.key, record)?;
+        } else {
+            let entry = self.ring.find(header.mark, self.last.as_deref()).ok_or(BadRecord::UnknownKey)?;
+            self.records.open(&entry.key, record)?;
+            self.ring.confirm(&entry);
+            self.last = Some(entry);
+        }
+        Ok(Some((header.kind, place.start + HEADER_BYTES..place.end - TAG_BYTES)))
     }
 
     async fn deliver(&mut self, mut to: WriteHalf<'_>, counts: &Counts) -> Result<(), Fault> {
-        let ring = self.ring.clone();
         loop {
-            let (kind, body) = self.next().await?;
-            ring.until_in_force().await;
-            match kind {
-                Kind::Data => to.write_all(body).await.map_err(Fault::Application)?,
-                Kind::End => {
+            // All the records that one read has brought go out in one write.
+            let mut bodies = Vec::new();
+            let after = loop {
+                match self.open() {
+                    Ok(Some((Kind::Data, body))) => bodies.extend((!body.is_empty()).then_some(body)),
+                    other => break other,
+                }
+            };
+            let mut pieces =
+                Vec::from_iter(bodies.into_iter().map(|body| IoSlice::new(&self.wire.bytes[body])));
+            let (mut rest, mut count) = (&mut pieces[..], 0);
+            while !rest.is_empty() {
+                self.ring.until_in_force().await;
+                let written = to.write_vectored(rest).await.map_err(Fault::Application)?;
+                IoSlice::advance_slices(&mut rest, written);
+                counts.received.add(written as u64);
+                count += written;
+            }
+            match after? {
+                None => {
+                    self.wire.tidy();
+                    give_way(count).await;
+                    self.wire.receive().await?;
+                }
+                Some((Kind::End, _)) => {
+                    self.ring.until_in_force().await;
                     // From here on a close is the truth, and a reset could drop bytes that the kernel still has.
                     SockRef::from(to.as_ref()).set_linger(None).map_err(Fault::Application)?;
                     return to.shutdown().await.map_err(Fault::Application);
                 }
-                other => return Err(BadRecord::OutOfPlace(other).into()),
+                Some((other, _)) => return Err(BadRecord::OutOfPlace(other).into()),
             }
-            counts.received.add(body.len() as u64);
-            give_way(body.len()).await;
         }
     }
 }

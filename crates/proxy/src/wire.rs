@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
@@ -21,15 +22,22 @@ use crate::record::{Binding, MAX_RECORD_BYTES};
 
 /// A paused connection is silent, and must still learn that the other machine has gone.
 const PROBE_AFTER: Duration = Duration::from_secs(30);
-const SCRATCH_BYTES: usize = 2 * MAX_RECORD_BYTES;
+/// The most that one system call moves. Twice as many gained 5%, and a stalled connection holds as much.
+pub const BATCH_RECORDS: usize = 4;
+const BATCH_BYTES: usize = BATCH_RECORDS * MAX_RECORD_BYTES;
 
 thread_local! {
-    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES].into());
+    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; BATCH_BYTES].into());
 }
 
-/// Lends the thread's buffer, which holds at least a record.
+/// Lends the thread's buffer, which holds a batch.
 pub fn with_scratch<T>(work: impl FnOnce(&mut [u8]) -> T) -> T {
     SCRATCH.with_borrow_mut(|scratch| work(scratch))
+}
+
+/// Left alone, the kernel queues megabytes for each busy socket. This does not limit the bytes in flight.
+pub fn limit_backlog(socket: &TcpStream) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_notsent_lowat(BATCH_BYTES as u32)
 }
 
 pub fn poll_read(
@@ -55,7 +63,7 @@ pub struct Reader {
     socket: OwnedReadHalf,
     tls: Tls,
     /// What has come and has not been consumed begins at `start`.
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     start: usize,
 }
 
@@ -67,6 +75,7 @@ pub struct Writer {
 pub fn split(socket: TcpStream, mut tls: Connection) -> io::Result<(Reader, Writer, Binding)> {
     SockRef::from(&socket)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER))?;
+    limit_backlog(&socket)?;
     let binding = match &tls {
         Connection::Client(tls) => Binding::of(tls),
         Connection::Server(tls) => Binding::of(tls),
@@ -95,17 +104,21 @@ impl Reader {
     }
 
     /// The bytes stay where they are until more are received.
-    pub fn consume(&mut self, count: usize) -> &mut [u8] {
+    pub fn consume(&mut self, count: usize) -> Range<usize> {
         self.start += count;
-        &mut self.bytes[self.start - count..self.start]
+        self.start - count..self.start
+    }
+
+    /// Keeps only what is unread, so that the next connection gets memory that is still in the cache.
+    pub fn tidy(&mut self) {
+        if self.start > 0 {
+            self.bytes = self.bytes[std::mem::take(&mut self.start)..].to_vec();
+        }
     }
 
     /// Waits for the socket once. A close of any kind is an error, since only a record can end a stream.
     pub async fn receive(&mut self) -> io::Result<()> {
-        self.bytes.drain(..std::mem::take(&mut self.start));
-        if self.bytes.is_empty() {
-            self.bytes = Vec::new();
-        }
+        self.tidy();
         poll_fn(|cx| {
             with_scratch(|scratch| {
                 let count = ready!(poll_read(&mut self.socket, cx, scratch))?;
@@ -138,8 +151,10 @@ impl Reader {
 }
 
 impl Writer {
-    pub fn queue(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.tls.lock().writer().write_all(bytes)
+    pub fn queue<const N: usize>(&mut self, pieces: [&[u8]; N]) -> io::Result<()> {
+        let count = self.tls.lock().writer().write_vectored(&pieces.map(IoSlice::new))?;
+        assert_eq!(count, pieces.iter().map(|piece| piece.len()).sum::<usize>(), "its buffer has no limit");
+        Ok(())
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {

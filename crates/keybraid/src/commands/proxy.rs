@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use keybraid_node::command::{report_ready, report_reload};
 use keybraid_proxy::{Proxy, Settings};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::warn;
 
@@ -36,16 +36,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     keybraid_node::memory::protect()?;
     let threads = std::thread::available_parallelism()?.get().min(MOST_KEY_THREADS);
-    let carriers = Builder::new_multi_thread().thread_name("streams").enable_all().build()?;
     let keys =
         Builder::new_multi_thread().worker_threads(threads).thread_name("keys").enable_all().build()?;
-    keys.block_on(serve(args.config, settings, carriers.handle().clone()))
+    keys.block_on(serve(args.config, settings))
 }
 
-async fn serve(file: PathBuf, settings: Settings, carriers: Handle) -> Result<ExitCode> {
+async fn serve(file: PathBuf, settings: Settings) -> Result<ExitCode> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut hangup = signal(SignalKind::hangup())?;
-    let mut proxy = Proxy::start(settings, carriers)?;
+    let mut proxy = Proxy::start(settings)?;
     report_ready();
     loop {
         tokio::select! {
