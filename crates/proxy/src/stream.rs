@@ -45,7 +45,7 @@ pub struct Application(pub TcpStream);
 
 impl Application {
     pub fn new(socket: TcpStream) -> io::Result<Self> {
-        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        socket.set_zero_linger()?;
         limit_backlog(&socket)?;
         socket.set_nodelay(true)?;
         Ok(Self(socket))
@@ -109,7 +109,7 @@ impl Stream {
         }
     }
 
-    /// A socket that is closed with bytes unread would drop those that it has yet to send.
+    /// The socket ends with a reset, which would drop the bytes that it has yet to send.
     pub async fn part(mut self) {
         self.receiver.last = None;
         let _ = tokio::join!(self.sender.wire.close(), self.receiver.wire.until_closed());
@@ -233,6 +233,15 @@ impl Receiver {
         Ok(Some((header.kind, place.start + HEADER_BYTES..place.end - TAG_BYTES)))
     }
 
+    /// If the other proxy has gone, no key will come.
+    async fn until_in_force(&self) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            _ = self.ring.until_in_force() => Ok(()),
+            cause = self.wire.until_failed() => Err(cause),
+        }
+    }
+
     async fn deliver(&mut self, mut to: WriteHalf<'_>, counts: &Counts) -> Result<(), Fault> {
         loop {
             // All the records that one read has brought go out in one write.
@@ -247,7 +256,7 @@ impl Receiver {
                 Vec::from_iter(bodies.into_iter().map(|body| IoSlice::new(&self.wire.bytes[body])));
             let (mut rest, mut count) = (&mut pieces[..], 0);
             while !rest.is_empty() {
-                self.ring.until_in_force().await;
+                self.until_in_force().await?;
                 let written = to.write_vectored(rest).await.map_err(Fault::Application)?;
                 IoSlice::advance_slices(&mut rest, written);
                 counts.received.add(written as u64);
@@ -260,7 +269,7 @@ impl Receiver {
                     self.wire.receive().await?;
                 }
                 Some((Kind::End, _)) => {
-                    self.ring.until_in_force().await;
+                    self.until_in_force().await?;
                     // From here on a close is the truth, and a reset could drop bytes that the kernel still has.
                     SockRef::from(to.as_ref()).set_linger(None).map_err(Fault::Application)?;
                     return to.shutdown().await.map_err(Fault::Application);

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
@@ -76,6 +76,8 @@ pub fn split(socket: TcpStream, mut tls: Connection) -> io::Result<(Reader, Writ
     SockRef::from(&socket)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER))?;
     limit_backlog(&socket)?;
+    // A reset overtakes any records that wait, so even a paused end learns that this one has gone.
+    socket.set_zero_linger()?;
     let binding = match &tls {
         Connection::Client(tls) => Binding::of(tls),
         Connection::Server(tls) => Binding::of(tls),
@@ -140,6 +142,11 @@ impl Reader {
             true => Err(io::Error::new(ErrorKind::UnexpectedEof, "the other proxy has closed it")),
             false => Ok(()),
         }
+    }
+
+    /// It reads nothing.
+    pub async fn until_failed(&self) -> io::Error {
+        self.socket.ready(Interest::ERROR).await.err().unwrap_or(ErrorKind::ConnectionReset.into())
     }
 
     /// Discards whatever comes until then.

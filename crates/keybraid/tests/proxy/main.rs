@@ -109,6 +109,21 @@ async fn either_end_alone_keeps_to_its_greatest_age() {
     }
 }
 
+/// Its session gets no more keys, so it would wait for ever.
+#[tokio::test]
+async fn a_connection_that_waits_to_deliver_ends_with_the_other_proxy() {
+    let mut rig = Rig::new(LISTEN);
+    assert_eq!(rig.reload(ALICE, "max_age_s = 4", "max_age_s = 3600").await, "done\n");
+    let [mut near, mut far] = rig.open().await;
+    rig.rekeys(2).await;
+    rig.node.is_short.store(true, SeqCst);
+    rig.until_metric(BOB, "keyed", |keyed| keyed == 0.0).await;
+    near.write_all(b"a").await.unwrap();
+    rig.until_metric(ALICE, "sent_bytes_total", |sent| sent == 2.0).await;
+    rig.restart(ALICE);
+    assert_eq!(until_reset(&mut far).await, b"");
+}
+
 #[tokio::test]
 async fn records_wait_for_a_reader_long_after_their_keys_have_gone_out_of_use() {
     let rig = Rig::new(LISTEN);
