@@ -77,8 +77,6 @@ for machine in "${machines[@]}"; do
     rm "olga/nodes/$machine/storage.key"
     keybraid storage-key --config "$machine/node.toml" --wrap "$(uri "$machine" storage)" >>admin.log
 done
-# The pairs of a scenario, of which this network has none.
-rm -r olga/load
 has_no_secrets() {
     ! grep -rl 'PRIVATE KEY' . || fail "those files hold a private key"
     for machine in "${machines[@]}"; do

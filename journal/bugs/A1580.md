@@ -4,6 +4,6 @@
 
 **Cause.** Each error about a file names its path, and an error in TOML quotes its line. `--help` also shows the value of `KEYBRAID_KEY`.
 
-**Fix.** Such a URI is refused before anything can quote it (`crates/site/tls/src/pkcs11.rs`): on the command line, in a `KEYBRAID_` variable, in `node.toml`, and wherever a PEM file is opened. The message says that keys in a token are not supported.
+**Fix.** A URI that holds a PIN is refused before anything can quote it (`crates/site/tls/src/pkcs11/uri.rs`): on the command line, in a `KEYBRAID_` variable, in `node.toml`, and wherever a PEM file is opened. Any other [names a key in a token](../../docs/hsm.md).
 
-**Test.** `a_pkcs11_uri_is_refused_and_its_pin_is_never_printed`, in `crates/keybraid/tests/processes/command_line.rs`.
+**Test.** `a_pkcs11_uri_with_a_pin_is_refused_and_that_is_never_printed`, in `crates/keybraid/tests/processes/command_line.rs`.

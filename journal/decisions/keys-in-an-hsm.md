@@ -26,8 +26,11 @@ rustls signs inside a poll, and a small node has one thread. Incoming handshakes
 | A blocking thread for each whole handshake | A silent peer would hold a thread. |
 | Each poll on a blocking thread, eight at most | Chosen. A process with no key in a token polls as before. |
 
-Each call to the token has a thread too, so one that hangs is given up after 3 s. Public keys and unwrapped file keys are kept, or a revocation could not be put in force while the token is away.
-The CA's key is reached only to sign, for the same reason.
+Each call to the token has a thread too, so one that hangs is given up after 3 s. Public keys and unwrapped file keys are kept, so the node can read its files again while the token is away.
+The CA's key is reached only to sign, so a revocation does not need it.
+
+A wrong guess: that a revocation would then reach such a machine from its neighbours. A test showed that a whole edition comes over a connection of its own, so it waits for the token.
+Meanwhile a revoked master with an open connection still gets keys there, which no other node delivers. Sending editions over the open connections would mend that, and was not built.
 
 ## What a handshake costs
 
@@ -42,7 +45,15 @@ The server's part between two nodes, in memory, on two cores of a busy host with
 
 A handshake is one signature, so a real HSM adds its own round trip in place of SoftHSM's. None was at hand. A listener with one thread then takes about 200 a second at 5 ms each.
 
+Rekeys are no slower, as far as a busy host can show. Four nodes served 200 pairs at 3 Hz for 8 s, in a debug build, three times each in turn. All 4,800 rekeys of each run were right and in time.
 
+| Nodes' keys | Median, ms | 99th percentile |
+|---|---|---|
+| In files | 18.0, 12.2, 16.2 | 42, 37, 42 |
+| In the token | 14.2, 14.7, 7.2 | 39, 36, 28 |
+| The same, through changes of the source's storage key | 13.3, 15.6, 7.3 | 35, 38, 34 |
+
+With outgoing handshakes left on the serving thread, the test of a hung token failed: a call waited over 2 s.
 
 ## Wrong PINs
 

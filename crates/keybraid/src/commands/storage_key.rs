@@ -12,8 +12,8 @@ use keybraid_tls::{Wrapper, replace_file};
 use super::request::give_to_folders_owner;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Only so often, since each is a connection to the node.
-const LOOKS_TO_A_KNOCK: u32 = 20;
+/// Each is a connection to the node, which may be starting.
+const LOOKS_TO_A_KNOCK: u32 = 30;
 
 /// Change this machine's storage key, or move it into an HSM
 ///
@@ -96,7 +96,7 @@ fn create(path: &Path, text: &str) -> Result<()> {
 fn wait(config: &Loaded, file: &StorageKeyFile) -> Result<ExitCode> {
     let (next, _) = (file.next_path(), std::fs::remove_file(file.problem_path()));
     let watch = || {
-        for look in 0.. {
+        for look in 1.. {
             if !next.try_exists()? {
                 break;
             }

@@ -213,16 +213,16 @@ async fn a_token_that_hangs_stops_only_new_handshakes_and_raises_an_alarm() {
     assert!(master.endpoint.connect().await.is_err());
     rekey_on(&mut open).await;
     assert_eq!(stalls, 0, "a call waited for the token");
-    // It hears of a change from the neighbour that it still reaches, and needs no token to take it.
-    fleet.admin("revoke alice");
-    let is_served = async |open: &mut Connection| {
-        open.send(&Request::enc_keys("bob", 1, 256)).await.is_ok_and(|reply| reply.status != 401)
-    };
-    until("alice is shut out", async || !is_served(&mut open[0]).await).await;
+    // An edition needs a new connection. So the command says that west lacks it, and east alone enforces it for now.
+    fleet.admin("revoke alice").fails(1, "west");
+    let issued = open[0].send(&Request::enc_keys("bob", 1, 256)).await.unwrap();
+    for key in issued.keys().map_or(Vec::new(), |it| it.keys) {
+        assert!(open[1].send(&Request::dec_keys("alice", &[key.id])).await.unwrap().keys().is_err());
+    }
 
     fs::remove_file(hsm.file("hang")).unwrap();
     until("the alarm is cleared", async || log(&fleet).contains("alarm hsm-down cleared")).await;
-    fleet.report("west").await;
+    until("alice is shut out", async || master.enc_keys_status("bob").await == Some(401)).await;
 }
 
 async fn master_hears(open: &mut Connection) {

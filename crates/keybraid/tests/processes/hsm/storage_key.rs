@@ -21,9 +21,7 @@ async fn a_node_that_is_killed_before_any_write_of_a_change_finishes_it_and_lose
         let text = match step % 2 {
             0 => hex::encode(rand::random::<[u8; 32]>()),
             _ => {
-                // The command makes the file, and cannot finish without the node.
-                hsm.sh(&command(&fleet, &format!("--wrap '{}'", hsm.uri("storage"))))
-                    .fails(1, "does not run here");
+                hsm.sh(&command(&fleet, &format!("--no-wait --wrap '{}'", hsm.uri("storage")))).succeeds();
                 fs::read_to_string(&next).unwrap()
             }
         };
@@ -55,11 +53,9 @@ async fn a_node_that_is_killed_before_any_write_of_a_change_finishes_it_and_lose
     assert_eq!(fs::read(folder.join("mask.key")).unwrap(), mask);
     pair.collect(&waiting).await;
     pair.rekey().await;
-    eventually(async || {
-        Some(run_in(&fleet.dir, "audit verify")).filter(|it| it.code != Some(0)).map_or(Ok(()), Err)
-    })
-    .await;
-    let found = run_in(&fleet.dir, &format!("audit query --node west --id {}", waiting.id)).succeeds();
+    let audit = |words: &str| hsm.sh(&format!("keybraid audit {words} --dir {}", fleet.dir.display()));
+    eventually(async || Some(audit("verify")).filter(|it| it.code != Some(0)).map_or(Ok(()), Err)).await;
+    let found = audit(&format!("query --node west --id {}", waiting.id)).succeeds();
     assert!(found.stdout.contains("issued"), "{found:?}");
 
     fleet.kill(&["west"]);
@@ -86,6 +82,7 @@ async fn a_wrapped_key_needs_its_token_and_a_bad_next_key_stops_nothing() {
 
     hsm.sh(&command(&fleet, &format!("{wrap} --keep"))).succeeds();
     hsm.restart(&mut fleet, "west", &[]);
+    fleet.report("west").await;
     pair.collect(&waiting).await;
     // With no option, the new key is wrapped as the old one was.
     hsm.sh(&command(&fleet, "")).succeeds();
@@ -93,6 +90,42 @@ async fn a_wrapped_key_needs_its_token_and_a_bad_next_key_stops_nothing() {
         assert!(fs::read_to_string(folder.join(name)).unwrap().starts_with(&hsm.uri("storage")), "{name}");
     }
     pair.rekey().await;
+    fleet.kill(&["west"]);
+    hsm.sh(&command(&fleet, "")).fails(1, "does not run here");
+    hsm.sh(&command(&fleet, "--no-wrap")).fails(2, "an earlier change is unfinished");
     let thief = Hsm::new();
     thief.sh(&check).fails(2, "no such secret key");
+}
+
+/// As root, which CI is.
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_node_locks_its_memory_and_changes_the_key_of_a_read_only_bundle() {
+    let (hsm, mut fleet) = (Hsm::new(), Fleet::start(SMALL).await);
+    let (folder, mut pair) = (fleet.folder("west"), pair(&fleet));
+    let (path, waiting) = (folder.display(), pair.issue().await.0);
+    let mounts = format!(
+        "mount --bind {path}/data {path}/data && mount --rbind {path} {path} && mount -o remount,bind,ro {path} && exec \"$@\""
+    );
+    let read_only = ["unshare", "--mount", "bash", "-c", &mounts, "-"].map(String::from);
+    hsm.restart(&mut fleet, "west", &read_only);
+    fleet.report("west").await;
+    let status = fs::read_to_string(format!("/proc/{}/status", fleet.processes["west"].id())).unwrap();
+    let locked = status.lines().find_map(|line| line.strip_prefix("VmLck:")).unwrap();
+    assert_ne!(locked.trim(), "0 kB");
+    fleet.admin("add-auditor eve").succeeds();
+    let record = fs::read(folder.join("data/configuration")).unwrap();
+
+    hsm.sh(&command(&fleet, &format!("--no-wait --wrap '{}'", hsm.uri("storage")))).succeeds();
+    let changes = || {
+        fs::read_to_string(folder.join("node.log")).unwrap().matches("the storage key has changed").count()
+    };
+    until("the key has changed", async || changes() == 1).await;
+    assert_ne!(fs::read(folder.join("data/configuration")).unwrap(), record);
+    hsm.restart(&mut fleet, "west", &read_only);
+    pair.collect(&waiting).await;
+    fs::rename(folder.join("storage.key.next"), folder.join("storage.key")).unwrap();
+    hsm.restart(&mut fleet, "west", &read_only);
+    fleet.settle().await;
+    pair.rekey().await;
 }
