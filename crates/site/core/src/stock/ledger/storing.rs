@@ -58,6 +58,7 @@ impl Ledger {
     /// The same as a run ends, after which no tick would erase its finished keys.
     pub fn store_all(&mut self, env: &mut Env) {
         self.store_changes(env);
+        self.retries.store(env);
         self.storage.store_in_pages(env, &self.accounts);
     }
 
