@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
+use keybraid_core::Secret;
 use parking_lot::RwLock;
-use zeroize::Zeroizing;
 
 use crate::StoreError;
 
@@ -19,6 +19,17 @@ pub const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>() + SALT_BYTES;
 pub const TAG_BYTES: usize = 16;
 pub const NONCE: [u8; NONCE_LEN] = [0; NONCE_LEN];
 const MIN_IDENTITY_BYTES: usize = 32;
+
+/// An opened text. It is wiped as a secret is, which is many times quicker than a byte at a time.
+pub struct Text(Secret);
+
+impl std::ops::Deref for Text {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.0.expose()
+    }
+}
 
 /// What a text is. It opens only as the same thing.
 #[derive(Clone, Copy)]
@@ -147,13 +158,13 @@ impl Sealer {
     }
 
     /// Decrypts the text at the start of `bytes`, unless it is incomplete or altered.
-    pub fn open(&self, context: Context, bytes: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+    pub fn open(&self, context: Context, bytes: &[u8]) -> Option<Text> {
         let (header, length, rest) = split_header(bytes)?;
         let (ciphertext, tag) = rest.get(..length.checked_add(TAG_BYTES)?)?.split_at(length);
-        let mut text = Zeroizing::new(vec![0; length]);
+        let mut text = Text(Secret::zeroed(length));
         let opens = |key| {
             let (nonce, cipher) = (Nonce::assume_unique_for_key(NONCE), cipher(&hmac::sign(key, header)));
-            cipher.open_separate_gather(nonce, context.aad(), ciphertext, tag, &mut text).is_ok()
+            cipher.open_separate_gather(nonce, context.aad(), ciphertext, tag, text.0.expose_mut()).is_ok()
         };
         self.0.read().all().any(opens).then_some(text)
     }
