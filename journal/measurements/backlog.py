@@ -69,8 +69,6 @@ def main() -> None:
     with bundle(sites(40_000, west, east, standbys=["west"])) as net, ExitStack() as stack:
         net.install_all()
         net.set_limits("west", "north", "south", "east", reserve_s=2)
-        if "evacuate" in options.events:
-            net.must("set-recovery", "west", "east")
         net.settle()
 
         def patient(app: str) -> Patient:
@@ -127,7 +125,7 @@ def main() -> None:
                     net.start(killed)
                     settle()
                 elif event == "evacuate":
-                    net.must("evacuate", "west")
+                    net.admin("evacuate", "west", "--to", "east")
                 elif event == "back":
                     net.admin("evacuate", "west", "--back")
                 elif event != "idle":
