@@ -1,6 +1,7 @@
 //! Each promise and recovery case as a short script, in virtual time.
 
 mod areas;
+mod backlogs;
 mod bad_lines;
 mod behind;
 mod copies;

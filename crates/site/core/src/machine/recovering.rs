@@ -126,6 +126,14 @@ impl Machine {
                 let Some(node) = node else { return };
                 return recoveries.tokens.on_page(port, node, from.machine.node, question, page);
             }
+            LookUp(token) if port.config.moves.is_served_by(&token.master, from.machine.node) => {
+                let Some(reached) = node.and_then(|it| it.reached_without(&token)) else { return };
+                Unused(token, reached)
+            }
+            Unused(token, reached) => {
+                let Some(node) = node else { return };
+                return node.on_token_unused(from.machine.node, token, &reached);
+            }
             AskMask(name) => {
                 let Some(mask) = node.and_then(|it| it.mask_of(from.machine.node, name)) else { return };
                 MaskBack(name, mask)
@@ -142,7 +150,9 @@ impl Machine {
                 let Some(node) = node else { return };
                 return node.erase_masks_of(from.machine.node, Some(view));
             }
-            Motion(..) | AskFacts(_) | Masks(..) | HasMask(_) | MayEraseMasks | EraseMasks(_) => return,
+            Motion(..) | AskFacts(_) | Masks(..) | HasMask(_) | MayEraseMasks | EraseMasks(_) | LookUp(_) => {
+                return;
+            }
         };
         send(port, from.machine, Some(from.serial), answer);
     }

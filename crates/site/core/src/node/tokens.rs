@@ -7,8 +7,8 @@ use serde_bytes::ByteBuf;
 use super::Node;
 use crate::journal::{self, Pending, Record};
 use crate::stock::Giver;
-use crate::wire::{Deed, Place, Reached, TokenPage};
-use crate::{AppName, KeyId, Now, encoding};
+use crate::wire::{Deed, Place, Reached, TokenLookup, TokenPage};
+use crate::{AppName, KeyId, NodeId, Now, encoding};
 
 /// One answer looks at no more pages of facts than this, and ends once it has as many bytes.
 const PART: (usize, usize) = (16, 8 << 10);
@@ -28,8 +28,8 @@ pub(super) struct Closing(u64, Pending);
 
 /// The giver's side.
 impl Node {
-    /// `None` while this run cannot say that it has all.
-    pub(crate) fn page_of_tokens(&mut self, masters: &[AppName], from: &[u8]) -> Option<TokenPage> {
+    /// What this node's deeds of these masters cover. `None` while this run cannot say that it has all.
+    fn reached(&mut self, masters: &[AppName]) -> Option<Vec<Reached>> {
         let count = self.env.config.moves.count();
         if !self.is_ready() || !self.has_every_deed() {
             return None;
@@ -40,12 +40,28 @@ impl Node {
             self.progress = true;
             return None;
         }
-        let (me, stays) = (self.env.me(), &self.stocks.common.stays);
         let held = |master: &AppName| {
-            let master = master.clone();
+            let (master, stays) = (master.clone(), &self.stocks.common.stays);
             Vec::from_iter(stays.held(&self.env, &master).map(|(node, it)| (master.clone(), node, it)))
         };
-        let mut page = TokenPage { reached: masters.iter().flat_map(held).collect(), ..Default::default() };
+        Some(masters.iter().flat_map(held).collect())
+    }
+
+    /// The same, unless one of them has this token.
+    pub(crate) fn reached_without(
+        &mut self,
+        TokenLookup { master, call }: &TokenLookup,
+    ) -> Option<Vec<Reached>> {
+        let common = &self.stocks.common;
+        let is_known = common.ledger.last_id_of(*call).is_some()
+            || !common.ledger.awaited_by(*call).is_empty()
+            || common.estates.of_call(*call).next().is_some();
+        self.reached(std::slice::from_ref(master)).filter(|_| !is_known)
+    }
+
+    pub(crate) fn page_of_tokens(&mut self, masters: &[AppName], from: &[u8]) -> Option<TokenPage> {
+        let (me, mut page) =
+            (self.env.me(), TokenPage { reached: self.reached(masters)?, ..Default::default() });
         let left = page.reached.iter().filter(|(_, node, _)| *node == me);
         let left = Vec::from_iter(left.map(|(master, ..)| master.clone()));
         let mut cursor = Some(match from.is_empty() {
@@ -88,6 +104,15 @@ impl Node {
 
     pub(crate) fn wanted_tokens(&self) -> BTreeMap<Giver, Vec<AppName>> {
         self.stocks.common.stays.wanted(&self.env)
+    }
+
+    pub(crate) fn take_lookups(&mut self) -> Vec<(NodeId, TokenLookup)> {
+        self.stocks.common.stays.lookups.take_questions()
+    }
+
+    pub(crate) fn on_token_unused(&mut self, home: NodeId, token: TokenLookup, reached: &[Reached]) {
+        self.stocks.common.stays.lookups.on_unknown(home, token, reached);
+        self.service.news.of_this_node = true;
     }
 
     pub(crate) fn is_news_of_tokens(&self, (master, node, reach): &Reached) -> bool {

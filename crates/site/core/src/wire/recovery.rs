@@ -50,6 +50,16 @@ pub enum RecoveryMessage {
     MayEraseMasks,
     /// The answer, once no key of the home's is wrapped for that node. It has the home's view.
     EraseMasks(Incarnation),
+    /// From a master's home, while it fetches the rest.
+    LookUp(TokenLookup),
+    /// The answer, unless the sender has a deed with that token. It says what its deeds cover.
+    Unused(TokenLookup, Vec<Reached>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenLookup {
+    pub master: AppName,
+    pub call: (crate::RetryToken, crate::Revoked),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,7 +15,9 @@ use super::send;
 use crate::machine::identity::peer_table::PeerTable;
 use crate::machine::port::Port;
 use crate::stock::Giver;
-use crate::wire::{MachineMessage, Reach, Reached, RecoveryMessage, RunId, TokenPage, TokenQuestion};
+use crate::wire::{
+    AFTER_0_4, MachineMessage, Reach, Reached, RecoveryMessage, RunId, TokenPage, TokenQuestion,
+};
 use crate::{AppName, MILLISECOND, MachineId, Micros, Moves, Node, NodeId, SECOND, Topology};
 
 const MASTERS_PER_QUESTION: usize = 256;
@@ -72,12 +74,19 @@ pub(in crate::machine) struct Tokens {
     begun: u64,
     /// Those of the masters that have been put off.
     shares: BTreeMap<AppName, usize>,
+    /// The homes that have more than a page to give. Only those are asked about single tokens too.
+    has_backlog: BTreeSet<NodeId>,
 }
 
 impl Tokens {
     pub fn poll(&mut self, port: &mut Port, peer_table: &PeerTable, node: &mut Node) {
         self.plan(node);
         let (now, run) = (port.time(), node.run());
+        for (home, token) in node.take_lookups() {
+            if self.has_backlog.contains(&home) && port.config.topology.allows(AFTER_0_4) {
+                peer_table.tell(port, home, MachineMessage::Recovery(RecoveryMessage::LookUp(token).into()));
+            }
+        }
         for (giver, fetch) in &mut self.fetches {
             let is_gone = |node: &NodeId| {
                 port.machines.gone.contains(node) || port.config.topology.retired.contains(node)
@@ -150,7 +159,7 @@ impl Tokens {
             self.fetches.insert(giver, Fetch { asked: None, ..fetch });
         }
         if self.fetches.is_empty() {
-            self.shares.clear();
+            (self.shares, self.has_backlog) = Default::default();
         }
     }
 
@@ -186,6 +195,7 @@ impl Tokens {
         let is_last = rest.is_none();
         (fetch.from, fetch.asked) = (rest.unwrap_or_default(), None);
         if !is_last {
+            self.has_backlog.extend(matches!(giver, Giver::Home(_)).then_some(sender));
             fetch.put_off_any(&page, &mut self.shares);
         } else if fetch.recorders.pop().is_none() {
             fetch.covered().for_each(|it| node.on_tokens_given(it, fetch.is_partial));

@@ -19,6 +19,8 @@ use crate::{Batch, Denied, Grade, Micros, NodeId, Refusal, SECOND};
 
 /// Commits must not pile up in memory behind a disk that has hung.
 const DISK_HUNG: Micros = 5 * SECOND;
+/// A standby that has yet to load its ledger would serve no sooner than a partner that has stalled for this long.
+const LOADING_TAKES: Micros = SECOND / 4;
 /// Keeps a message within its limit, since a call names up to 128 keys.
 const CALLS_PER_MESSAGE: usize = 512;
 
@@ -215,8 +217,9 @@ impl Following {
             port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
         }
         let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
+        let overdue = OVERDUE + if disk.preload.is_behind() { LOADING_TAKES } else { 0 };
         let follows =
-            !is_hung && port.has_partner() && !port.has_waited_until(self.beat_due + port.patience(OVERDUE));
+            !is_hung && port.has_partner() && !port.has_waited_until(self.beat_due + port.patience(overdue));
         if follows && port.has_waited_until(self.beat_due + port.patience(OVERDUE - ANSWER_WITHIN)) {
             parts.miss_partner();
         }

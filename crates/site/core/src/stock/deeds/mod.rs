@@ -2,4 +2,5 @@
 
 pub(super) mod estates;
 pub(super) mod fetches;
+mod lookups;
 pub(super) mod stays;

@@ -8,9 +8,10 @@
 
 use std::collections::BTreeMap;
 
+use super::lookups::Lookups;
 use crate::env::Env;
 use crate::journal::{self, Record, name_digest};
-use crate::wire::{AFTER_0_4, Reach};
+use crate::wire::{AFTER_0_4, Reach, TokenLookup};
 use crate::{AppName, MachineId, Micros, NodeId, SECOND, Stay};
 
 /// Who is asked for a master's tokens.
@@ -30,6 +31,7 @@ pub(crate) struct Stays {
     doubts: BTreeMap<(AppName, NodeId), (Reach, Micros)>,
     /// The longest that this run has known keys to last.
     lifetime: Micros,
+    pub lookups: Lookups,
 }
 
 impl Stays {
@@ -40,9 +42,10 @@ impl Stays {
         Some(())
     }
 
-    /// Whether a token that is unknown here may be one that this master has used elsewhere.
-    pub fn are_awaited(&self, env: &Env, master: &str) -> bool {
-        self.awaited(env, master).next().is_some()
+    /// Whether a token that is unknown here may be one that its master has used elsewhere. Its former homes are asked.
+    pub fn may_be_used(&mut self, env: &Env, token: &TokenLookup) -> bool {
+        let stays = Vec::from_iter(self.awaited(env, &token.master).map(|(place, stay)| (place, stay.node)));
+        stays.into_iter().filter(|stay| !self.lookups.is_new(env.now, *stay, token)).count() > 0
     }
 
     /// The nodes of which that is so for any master, but for the stays in doubt. No command waits for those.
@@ -121,6 +124,7 @@ impl Stays {
     }
 
     pub fn expire(&mut self, env: &mut Env) {
+        self.lookups.expire(env.now);
         self.lifetime = self.lifetime.max(env.config.limits.key_lifetime_s.saturating_mul(SECOND));
         let over = self.doubts.extract_if(.., |_, (_, since)| env.now - *since > self.lifetime);
         for ((master, node), (reach, _)) in Vec::from_iter(over) {

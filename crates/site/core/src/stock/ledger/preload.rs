@@ -20,6 +20,8 @@ const PACKED_PER_STEP: usize = 32;
 /// As a node's.
 const TICK: Micros = 200 * MILLISECOND;
 const LEFT_ALONE: Micros = SECOND;
+/// A takeover loads those that are left. So once there are this many, they are left alone only for that long.
+const MANY_PAGES: (usize, Micros) = (128, 50 * MILLISECOND);
 
 type Page = (StockId, u64);
 
@@ -127,9 +129,9 @@ struct Building {
     ledger: Ledger,
     /// What the first pass has yet to load, last first.
     unseen: Vec<(Bound<RecordKey>, Bound<RecordKey>)>,
-    /// The pages that were last written in this second, and in the one before.
+    /// The pages that were last written since `aged_at`, and in the spell before.
     written: [BTreeSet<Page>; 2],
-    next_second: Micros,
+    aged_at: Option<Micros>,
     next_tick: Micros,
     due: BTreeSet<Page>,
     damaged: Option<RecordKey>,
@@ -147,8 +149,9 @@ impl Building {
     }
 
     fn age(&mut self, now: Micros) {
-        if now >= self.next_second {
-            self.next_second = now + LEFT_ALONE;
+        let left_alone = if self.written[0].len() < MANY_PAGES.0 { LEFT_ALONE } else { MANY_PAGES.1 };
+        if self.aged_at.is_none_or(|at| now >= at + left_alone) {
+            self.aged_at = Some(now);
             self.due.extend(take(&mut self.written[1]));
             self.written.swap(0, 1);
         }

@@ -17,7 +17,7 @@ use crate::stock::deeds::fetches::{
     ANSWER_LASTS, IDS_PER_MESSAGE, Salvaged, is_answering, is_sealed, session_with,
 };
 use crate::stock::ledger::{Replay, Stage, StoredKey, TagKey, open_wrap};
-use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, Wrap};
+use crate::wire::{Deed, ForwardingMessage, Heir, Heirloom, KeyClaim, StockId, TokenLookup, Wrap};
 use crate::{AuditEvent, IssueRequest, KeyId, NodeId, Secret, Served, WaitingFor};
 
 impl Stocks {
@@ -36,7 +36,7 @@ impl Stocks {
             return None;
         }
         if moves.refuges.recovery_of(&request.master).is_some_and(|it| !estates.is_whole(it))
-            || self.common.stays.are_awaited(env, &request.master)
+            || self.common.stays.may_be_used(env, &TokenLookup { master: request.master.clone(), call })
         {
             return Some(Replay::Wait(WaitingFor::Recovery));
         }

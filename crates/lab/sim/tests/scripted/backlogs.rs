@@ -1,0 +1,139 @@
+//! A run, or a master's next home, serves before it has fetched a backlog.
+
+use keybraid_core::wire::{DepositMessage, Message, Packet, ReclaimMessage};
+use keybraid_core::{Micros, SECOND, Served};
+use keybraid_model::{Conditions, Place};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Crash, DiskFate, Fault, Which};
+
+use crate::moves::relocate;
+use crate::net::*;
+
+fn with_token(pair: &Pair, token: u128) -> Pair {
+    pair.clone().with(|it| it.retry = Some(token.to_be_bytes()))
+}
+
+fn rich() -> Net {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 2000.0))));
+    net.wait(5 * SECOND);
+    net
+}
+
+/// 9,600 keys, which nobody collects. The lines to `A` then get this long.
+fn leave_backlog(net: &mut Net, pair: &Pair, round_trip_ms: f64) -> Vec<(Pair, Served)> {
+    let calls = (0..75).map(|token| {
+        let call = with_token(pair, token).with(|it| it.count = 128);
+        net.wait(SECOND / 10);
+        (call.clone(), net.ask(&call).unwrap())
+    });
+    let calls = calls.collect();
+    net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Sites(vec![A]))));
+    net.wait(3 * SECOND);
+    calls
+}
+
+/// How long it takes until a call with a new token is served.
+fn time_to_serve(net: &mut Net, pair: &Pair) -> Micros {
+    let (began, call) = (net.now(), with_token(pair, net.now().into()));
+    net.within(60 * SECOND, |net| net.try_ask(&call).is_some_and(|reply| reply.is_ok()));
+    net.now() - began
+}
+
+/// How many deposits have been fetched, and how many made.
+fn deposits_since(net: &Net, first: usize) -> (usize, usize) {
+    let fetched = |sent: &Sent| match &sent.packet {
+        Packet::Reclaim(ReclaimMessage::Reclaimed { deposits, .. }) => deposits.len(),
+        _ => 0,
+    };
+    let messages = net.sent[first..].iter().flat_map(|sent| sent.packet.messages());
+    let made = messages.filter(|it| matches!(it, Message::Deposit(DepositMessage::Keep { .. })));
+    (net.sent[first..].iter().map(fetched).sum(), made.count())
+}
+
+/// P1400.
+#[test]
+fn a_change_of_role_neither_fetches_deposits_nor_makes_them_again() {
+    let (mut net, pair) = (rich(), Pair::new(0, A, A));
+    net.world().add_standby(A);
+    net.wait(3 * SECOND);
+    let calls = leave_backlog(&mut net, &Pair::new(1, A, A), 4.0);
+    for is_crash in [false, false, true] {
+        let first = net.sent.len();
+        match is_crash {
+            true => _ = net.begin(Fault::Kill(A, Crash::default()).at(Which::Active)),
+            false => net.world().hand_over(A),
+        }
+        net.wait(SECOND / 20);
+        assert!(time_to_serve(&mut net, &pair) < DEADLINE - SECOND / 20);
+        net.wait(5 * SECOND);
+        assert_eq!(deposits_since(&net, first), (0, 2));
+    }
+    calls.iter().step_by(9).for_each(|(call, keys)| assert_eq!(net.ask(call).unwrap().keys, keys.keys));
+}
+
+#[test]
+fn a_restart_fetches_only_the_deposits_that_its_disk_lacks() {
+    let (mut net, pair) = (rich(), Pair::new(0, A, A));
+    leave_backlog(&mut net, &Pair::new(1, A, A), 4.0);
+    let backup = net.back_up();
+    let later = net.ask(&pair).unwrap();
+    let first = net.sent.len();
+    net.restart(&[A], backup);
+    net.wait(10 * SECOND);
+    assert_eq!(deposits_since(&net, first).0, 2);
+    net.collect_within(SECOND, &pair, &later);
+}
+
+#[test]
+fn a_keeper_that_has_lost_its_disk_gets_its_deposits_again() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
+    let keys = net.ask(&pair).unwrap();
+    let (first, keeper) = (net.sent.len(), net.pads_of(&keys)[0].0.destination);
+    net.restart(&[keeper], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    assert_eq!(deposits_since(&net, first).1, 1);
+}
+
+/// The run that found them down has numbered a higher key, which must not hide this one from the next run.
+#[test]
+fn a_deposit_is_fetched_although_its_keepers_were_down_for_a_whole_run() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
+    net.ask(&pair).unwrap();
+    net.wait(3 * SECOND);
+    let backup = net.back_up();
+    let keys = net.ask(&pair).unwrap();
+    let keepers = Vec::from_iter(net.pads_of(&keys).iter().map(|pad| pad.0.destination));
+    let recorder = net.recorder(A).unwrap();
+    let down = net.kill(A, backup);
+    net.restart(&[recorder], DiskFate::Empty);
+    // They are needed for the vote, so they go just as it has been won.
+    net.end(down);
+    while !net.world().node(A).is_some_and(|node| node.status().ready) {
+        assert!(net.step(net.now() + 10 * SECOND));
+    }
+    let outages = Vec::from_iter(keepers.iter().map(|keeper| net.begin(Fault::Pause(*keeper))));
+    net.within(20 * SECOND, |net| net.ask(&Pair::new(1, A, A)).is_ok());
+    net.wait(SECOND);
+    let down = net.kill(A, DiskFate::Kept);
+    outages.into_iter().for_each(|outage| net.end(outage));
+    net.wait(SECOND);
+    net.end(down);
+    net.wait(10 * SECOND);
+    net.collect_within(SECOND, &pair, &keys);
+}
+
+#[test]
+fn a_master_that_moves_with_many_tokens_is_served_under_a_new_one_at_once_and_never_under_an_old() {
+    let mut net = rich();
+    let calls = leave_backlog(&mut net, &Pair::a_to_b(), 20.0);
+    relocate(&mut net, &mut Mover::default(), "master-0", A, R1);
+    assert!(time_to_serve(&mut net, &Pair::new(0, R1, B)) < SECOND / 2);
+    for (call, keys) in calls.iter().rev().step_by(20) {
+        let (retry, mut reply) = (Pair { node: R1, ..call.clone() }, None);
+        net.within(60 * SECOND, |net| {
+            reply = net.ask(&retry).ok();
+            reply.is_some()
+        });
+        assert_eq!(reply.unwrap().keys, keys.keys);
+    }
+}
