@@ -18,7 +18,7 @@ pub struct Testimony {
     pub ceiling: Option<u64>,
     /// Its own ceiling covers its earlier runs, since its witnesses have given it a lease.
     pub is_leased: bool,
-    /// Keys that may be the application's to collect, and of which no other node has a copy.
+    /// Keys that may be the application's to collect, and of which no other node has a copy. It may be too many.
     pub sole_copies: u64,
     /// Where the serials of that node's last view end, by its own note. `None` if it could be no voter for that node.
     pub noted_ceiling: Option<u64>,

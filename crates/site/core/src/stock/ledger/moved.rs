@@ -53,12 +53,20 @@ impl Ledger {
     }
 
     /// The keys that may be waiting for `slave`, and whose other end is this node too or is retired.
+    ///
+    /// An evacuation asks this for each application. So of a backlog, every key counts.
     pub fn sole_copies(&self, env: &Env, slave: &str) -> u64 {
+        const MOST_SEEN: usize = 256;
         let has_no_copy = |end: NodeId| end == env.me() || env.is_retired(end);
         let own = self
             .accounts
             .iter()
             .filter(|(stock, _)| has_no_copy(stock.source) && has_no_copy(stock.destination));
+        let backlog = own.clone().map(|(_, account)| account.entries.len()).sum::<usize>()
+            + self.parked.wrapped().take(MOST_SEEN + 1).count();
+        if backlog > MOST_SEEN {
+            return backlog as u64;
+        }
         let keys = own.flat_map(|(stock, account)| {
             account.entries.values().filter(|held| stock.source != env.me() || held.may_be_issued())
         });

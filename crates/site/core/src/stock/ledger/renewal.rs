@@ -21,8 +21,18 @@ const FIRST_REVIEW_AFTER: Micros = SECOND;
 /// An epoch is overdue once it has outlasted a key by so many times its least length.
 const OVERDUE_AFTER: u64 = 4;
 
+const SEEN_PER_TICK: usize = 2048;
+
+/// How far a review has got through a backlog of keys.
+struct Look {
+    present: Option<MaskName>,
+    last: crate::wire::Place,
+    is_sure: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Renewal {
+    look: Option<Look>,
     /// The view's.
     pub epoch: Epoch,
     /// For the next view.
@@ -115,25 +125,40 @@ impl Ledger {
         let least = env.config.limits.tuning.mask_s as Micros * SECOND;
         let spacing = (reviewed_at - env.started_at).max(FIRST_REVIEW_AFTER).min(least / REVIEWS);
         if env.now >= reviewed_at + spacing {
-            self.age_masks(env);
+            self.age_masks(env, SEEN_PER_TICK);
         }
     }
 
-    pub(super) fn age_masks(&mut self, env: &mut Env) {
+    /// Whether some wrap needs an earlier mask than the present one, and whether every wrap is known.
+    /// `None` if there are more keys to look at than `most`. The next call then goes on.
+    fn look_at_wraps(&mut self, env: &Env, most: usize) -> Option<(bool, bool)> {
+        let (epoch, masks) = (self.renewal.epoch, env.config.own_mask.as_ref());
+        let present = masks.map(|masks| masks.at(epoch).0);
+        let is_own = |name| masks.is_some_and(|masks| masks.named(name).is_some());
+        // While every wrap is known, new ones are only made under the present mask.
+        let look = self.renewal.look.take().filter(|look| look.present == present);
+        let is_sure = self.has_every_wrapped_key() && look.as_ref().is_none_or(|look| look.is_sure);
+        let is_needed = masks.is_none() || self.parked.wrapped().next().is_some();
+        if is_needed || !self.has_wraps() {
+            return Some((is_needed, is_sure));
+        }
+        let (mut last, mut seen) = (look.map(|look| look.last), 0);
+        for (place, held) in self.own_keys(env, last).take(most) {
+            let name = held.stored.wrap.as_ref().and_then(|wrap| wrap.mask);
+            if name.is_some_and(|name| epoch_of(name) < epoch || Some(name) != present && !is_own(name)) {
+                return Some((true, is_sure));
+            }
+            (last, seen) = (Some(place), seen + 1);
+        }
+        self.renewal.look = last.filter(|_| seen == most).map(|last| Look { present, last, is_sure });
+        self.renewal.look.is_none().then_some((false, is_sure))
+    }
+
+    pub(super) fn age_masks(&mut self, env: &mut Env, most_keys: usize) {
+        let Some((is_needed, is_sure)) = self.look_at_wraps(env, most_keys) else { return };
         let Renewal { epoch, age, .. } = self.renewal;
         let reviewed_at = std::mem::replace(&mut self.renewal.reviewed_at, env.now).max(env.started_at);
         let least = env.config.limits.tuning.mask_s as Micros * SECOND;
-        let masks = env.config.own_mask.as_ref();
-        let present = masks.map(|masks| masks.at(epoch).0);
-        let is_own = |name| masks.is_some_and(|masks| masks.named(name).is_some());
-        let is_sure = self.has_every_wrapped_key();
-        let is_needed = env.config.own_mask.is_none()
-            || self.parked.wrapped().next().is_some()
-            || self.has_wraps()
-                && self
-                    .own_keys(env, None)
-                    .filter_map(|(_, held)| held.stored.wrap.as_ref()?.mask)
-                    .any(|name| epoch_of(name) < epoch || Some(name) != present && !is_own(name));
         let next = epoch.saturating_add(1);
         let (age, step) = (if age.of == epoch { age } else { Age::default() }, env.now - reviewed_at);
         let age = Age {

@@ -18,6 +18,9 @@ use crate::{History, KeyId, Micros, SECOND};
 const NAMED_EVERY: Micros = 5 * SECOND;
 /// By then the key has ended, or its source is down and will name it afresh.
 const NAMING_LASTS: Micros = 6 * NAMED_EVERY;
+/// A look goes through more keys than this in steps, and each costs as much as to compare so many.
+const SEEN_AT_ONCE: usize = 2048;
+const COST_OF_LOOK: usize = 8;
 
 struct Stray {
     claim: KeyClaim,
@@ -37,6 +40,8 @@ pub(crate) struct ForHome {
 pub(crate) struct Strays {
     /// When the source next looks for any. `None` if it holds no key of a slave that has moved.
     next_look: Option<Micros>,
+    /// The stock and serial from which a look goes on.
+    looking_from: Option<(StockId, u64)>,
     /// At the slave's home, by untagged ID.
     named: BTreeMap<KeyId, Stray>,
     pub(super) read: ReadKeys,
@@ -136,32 +141,55 @@ impl Ledger {
         for (stock, word) in self.take_partings(env) {
             strays.entry(stock).or_default().partings.push(word);
         }
-        if self.strays.next_look.take_if(|at| env.now >= *at).is_none() {
-            return strays;
-        }
-        let led =
-            self.accounts.iter().filter(|(stock, _)| stock.source == env.me() && !stock.is_for_guests());
-        for (&stock, account) in led {
-            for HeldKey { stored: key, state, .. } in account.entries.values() {
-                let Some(Issued { id, master, slave, .. }) = &key.issued else { continue };
-                let Some(history @ &History { home, .. }) = env.config.moves.of(slave) else { continue };
-                let may_be_read_away = key.stage.is_read()
-                    && *state != State::Fresh
-                    && home != env.me()
-                    && history.former_homes().any(|former| former == home);
-                if home == stock.destination && !may_be_read_away {
-                    continue;
-                }
-                self.strays.next_look = Some(env.now + NAMED_EVERY);
-                if key.stage.is_read() && !env.is_retired(home) {
-                    let (id, master, slave, revoked) = (*id, master.clone(), slave.clone(), key.revoked);
-                    let claim =
-                        KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false };
-                    strays.entry(StockId { destination: home, ..stock }).or_default().strays.push(claim);
-                }
-            }
+        if self.strays.looking_from.is_none() && self.strays.next_look.take_if(|at| env.now >= *at).is_some()
+        {
+            self.strays.looking_from = self.accounts.keys().next().map(|stock| (*stock, 0));
+            self.look_for_strays(env, SEEN_AT_ONCE, &mut strays);
         }
         strays
+    }
+
+    /// The next step of a look through a backlog, if one is due.
+    pub fn take_more_strays(&mut self, env: &mut Env) -> BTreeMap<StockId, ForHome> {
+        let mut strays = BTreeMap::new();
+        if self.strays.looking_from.is_some()
+            && let room @ 1.. = self.pace.room(env)
+        {
+            self.look_for_strays(env, room.div_ceil(COST_OF_LOOK), &mut strays);
+            self.pace.spend(room);
+            self.pace.room(env);
+        }
+        strays
+    }
+
+    fn look_for_strays(&mut self, env: &Env, most: usize, strays: &mut BTreeMap<StockId, ForHome>) {
+        let Some((first, serial)) = self.strays.looking_from.take() else { return };
+        let led = self
+            .accounts
+            .range(first..)
+            .filter(|(stock, _)| stock.source == env.me() && !stock.is_for_guests());
+        let mut keys = led.flat_map(|(&stock, account)| {
+            let from = if stock == first { serial } else { 0 };
+            account.in_range(from..u64::MAX).map(move |(untagged, held)| (stock, untagged, held))
+        });
+        for (stock, _, HeldKey { stored: key, state, .. }) in keys.by_ref().take(most) {
+            let Some(Issued { id, master, slave, .. }) = &key.issued else { continue };
+            let Some(history @ &History { home, .. }) = env.config.moves.of(slave) else { continue };
+            let may_be_read_away = key.stage.is_read()
+                && *state != State::Fresh
+                && home != env.me()
+                && history.former_homes().any(|former| former == home);
+            if home == stock.destination && !may_be_read_away {
+                continue;
+            }
+            self.strays.next_look.get_or_insert(env.now + NAMED_EVERY);
+            if key.stage.is_read() && !env.is_retired(home) {
+                let (id, master, slave, revoked) = (*id, master.clone(), slave.clone(), key.revoked);
+                let claim = KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false };
+                strays.entry(StockId { destination: home, ..stock }).or_default().strays.push(claim);
+            }
+        }
+        self.strays.looking_from = keys.next().map(|(stock, untagged, _)| (stock, untagged.serial()));
     }
 
     /// At the stock's destination.
