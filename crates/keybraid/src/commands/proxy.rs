@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use keybraid_node::command::{report_ready, report_reload};
+use keybraid_node::systemd::{report_ready, report_reload};
 use keybraid_proxy::{Proxy, Settings};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};

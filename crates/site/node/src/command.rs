@@ -58,22 +58,6 @@ pub fn parse<Cli: clap::Parser>() -> Cli {
     Cli::parse()
 }
 
-pub fn report_ready() {
-    if let Err(cause) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
-        tracing::warn!("cannot tell systemd that the start is over: {cause}");
-    }
-}
-
-/// A signal has no answer, so the unit's `ExecReload` reads the outcome from a file.
-pub async fn report_reload<T>(outcome: Result<T, impl std::fmt::Display>) {
-    let outcome = outcome.map_or_else(|refused| format!("{refused}\n"), |_| "done\n".into());
-    if let Some(folder) = std::env::var_os("RUNTIME_DIRECTORY")
-        && let Err(cause) = tokio::fs::write(PathBuf::from(folder).join("reload"), outcome).await
-    {
-        tracing::warn!("cannot report the reload: {cause}");
-    }
-}
-
 impl Process {
     /// Sets up the process, runs the command, and reports its error.
     pub fn run(self, command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {

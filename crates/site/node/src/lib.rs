@@ -33,6 +33,7 @@ mod refill;
 mod refused;
 mod relay;
 pub mod skip;
+pub mod systemd;
 mod timings;
 mod tips;
 mod upgrade;
