@@ -23,6 +23,13 @@ final class Site {
     /** For the same reason, {@code overloaded} is put to the other machine only this often. */
     private static final long DOUBT_OVERLOAD_EVERY = Threads.millis(10_000);
 
+    /** A second try that turns out needless is paid for by this many calls. */
+    private static final int CALLS_PER_TRY = 10;
+
+    private static final int SAVED_TRIES = 2;
+    /** With none left, it waits for as long as a running machine may take. */
+    private static final long PATIENCE_IN_DEBT = Threads.millis(200);
+
     private static final Set<Refusal> FINAL =
             EnumSet.of(Refusal.SHORTAGE, Refusal.QUOTA, Refusal.RATE_LIMIT, Refusal.WARMING_UP);
     /** A bad certificate is final, and must not hide the other machine's passing failure. */
@@ -33,6 +40,9 @@ final class Site {
     final List<Machine> machines;
     /** Whichever answered last is asked first. */
     private int usual;
+
+    /** How many calls it takes to pay for the needless second tries so far. */
+    private int debt;
 
     private long patience;
     private long patienceEnds = System.nanoTime();
@@ -54,7 +64,9 @@ final class Site {
         long wait;
         synchronized (this) {
             first = usual;
-            wait = Math.max(ASK_OTHER_AFTER, began - patienceEnds < 0 ? patience : 0);
+            long least = debt > (SAVED_TRIES - 1) * CALLS_PER_TRY ? PATIENCE_IN_DEBT : ASK_OTHER_AFTER;
+            debt = Math.max(0, debt - 1);
+            wait = Math.max(least, began - patienceEnds < 0 ? patience : 0);
         }
         Machine spare = machines.get(1 - first);
         var answer = machines.get(first).ask(attempt);
@@ -80,6 +92,9 @@ final class Site {
     private synchronized void learn(Race.Result result, int first, long began, long wait) {
         boolean isOverloaded = result.outcome().refusal() == Refusal.OVERLOADED;
         long now = System.nanoTime();
+        if (!result.isOthers() && result.outcome().reply() != null && now - began >= wait) {
+            debt = Math.min(debt + CALLS_PER_TRY, SAVED_TRIES * CALLS_PER_TRY);
+        }
         long wanted = isOverloaded ? LONGEST_PATIENCE : Math.min(LONGEST_PATIENCE, 4 * (now - began));
         // It is renewed before it lapses, or a site that is always slow would get some calls twice.
         if (wanted >= wait || patienceEnds - began < SLOWNESS_LASTS / 2) {
