@@ -1,7 +1,5 @@
 # S797: takeovers miss rekeys on machines that are short of CPU
 
-**Known issue.** Takeovers miss rekeys on machines that are short of CPU. A standby that has been waking 40 ms late waits about a second before it takes over. On 12 cores, `drill takeovers --standbys --seed 8801 --head-start 15 --duration 45` misses rekeys, where 0.2.0 missed none.
-
 **How it showed.** Release 0.3.0 missed 170, 22 and 4 in that drill, and none on 32 cores. Eight failed outright, and some got `warming_up`. One run in the journal had 151 violations of unknown kind.
 
 **Found by** a model reading the journal against the code.
@@ -32,6 +30,8 @@ That host was taking up to a quarter of the CPU time. Three of five runs of the 
 In virtual time, pauses of 40 ms put a takeover off for 0.72 s. Meanwhile a starved machine kept each `dec_keys` for up to 900 ms, after its client had waited up to 500 ms at the paused one. So six calls hung.
 
 **Fix of the hang.** A standby refuses every call once its partner is 300 ms overdue, however long it waits to take over. So a partner that stalls for longer than that now costs slaves a retry.
-The allowance was left, since it prevents [needless takeovers](S11.md) and there was no quiet machine to tune it on.
 
-**Tests.** The last two in `crates/lab/sim/tests/scripted/starving.rs`. The late takeover is expected to fail.
+**Fix of the late takeover.** That allowance now goes only to a partner whose [pulse](../decisions/pulse.md) shows it to be busy. One that has stopped gets 1.5 times the longest of this machine's own recent stalls.
+Much of the drill's trouble was other programs on its cores. That page has the runs. Machines that stay short of CPU are [S11](S11.md).
+
+**Tests.** `a_standby_that_has_been_running_late_takes_over_in_time`, and the one before it, in `crates/lab/sim/tests/scripted/starving.rs`.

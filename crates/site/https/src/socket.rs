@@ -1,14 +1,25 @@
 //! A TCP connection for TLS to write to.
 
 use std::io::{IoSlice, Result};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 /// rustls gives even one record to `writev`, which the kernel first checks as a write to any file. This `send`s it.
 pub struct Socket(pub TcpStream);
+
+impl Socket {
+    /// Has `runtime` watch it from now on.
+    pub fn move_to(&mut self, runtime: &Handle) -> Result<()> {
+        let _there = runtime.enter();
+        self.0 = TcpStream::from_std(self.0.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+}
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<Result<()>> {

@@ -28,6 +28,7 @@ mod metrics;
 mod number;
 mod peers;
 mod ports;
+mod pulse;
 mod reconfigure;
 mod refill;
 mod refused;

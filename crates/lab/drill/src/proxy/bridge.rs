@@ -14,7 +14,7 @@ use keybraid_config::NodeSettings;
 use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
 use keybraid_core::{LinkEnds, MachineId, NodeId};
 use keybraid_model::Lines;
-use keybraid_node::framing::{agree_version, push_frame, read_frame};
+use keybraid_node::framing::{PULSE_PROTOCOL, agree_version, push_frame, read_frame};
 use keybraid_tls::{Credentials, Identity, ServerName, Trust};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
@@ -160,8 +160,13 @@ impl Shared {
         Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.clone());
         let mut far = Box::pin(TlsConnector::from(tls).connect(ServerName::from(listen.ip()), far)).await?;
         if protocol.is_some() {
-            // Machines comparing configurations or audit trails, which hold no key.
-            return Ok(tokio::io::copy_bidirectional(&mut near, &mut far).await.map(drop)?);
+            // Machines comparing configurations or audit trails, or taking a pulse. Those hold no key.
+            let (mut interference, is_pulse) =
+                (self.interference.clone(), protocol.as_deref() == Some(PULSE_PROTOCOL));
+            return tokio::select! {
+                ended = tokio::io::copy_bidirectional(&mut near, &mut far) => Ok(ended.map(drop)?),
+                cut = interference.wait_for(|it| is_pulse && it.separates(dialler, callee)) => Ok(cut.map(drop)?),
+            };
         }
         agree_version(&mut far, &[]).await?;
         agree_version(&mut near, &[]).await?;

@@ -30,6 +30,9 @@ const STOP_GRACE: Micros = 100 * MILLISECOND;
 /// A silent holder has 150 ms to answer, and a silent witness is asked again after 200. Messages take time too.
 const HELD_WITHIN: Micros = 250 * MILLISECOND;
 
+/// The daemon first gives its engine 2 ms.
+const PULSE_TAKES: Micros = 3 * MILLISECOND;
+
 pub type Records = HashMap<RecordKey, Secret>;
 
 /// Why a host takes a turn. What is meant for one run of its process dies with that run.
@@ -56,6 +59,8 @@ pub(super) struct Host {
     pub trail: Option<Vec<AuditEntry>>,
     cpu_used: Duration,
     pub paused: bool,
+    /// Its pauses hold up only its engine, as a long turn or a queue for the cores does.
+    keeps_pulse: bool,
     pub is_disk_hung: bool,
     pub resumed_at: Micros,
     pub clock_error_ms: i64,
@@ -149,6 +154,7 @@ impl Host {
             trail: None,
             cpu_used: Duration::ZERO,
             paused: false,
+            keeps_pulse: false,
             is_disk_hung: false,
             resumed_at: 0,
             clock_error_ms: 0,
@@ -426,6 +432,12 @@ impl World {
         self.hosts_of(id).for_each(|host| self.hosts[host].records = None);
     }
 
+    /// From now on a pause of this machine holds up only its engine, so that its partner finds a pulse.
+    pub fn keep_pulse(&mut self, machine: MachineId) {
+        let host = self.host_of(machine);
+        self.hosts[host].keeps_pulse = true;
+    }
+
     /// The audit entries that this machine has made durable since this was first called.
     pub fn trail(&mut self, machine: MachineId) -> &[AuditEntry] {
         let host = self.host_of(machine);
@@ -626,6 +638,13 @@ impl World {
                 return self.send_to_partner(process, line, bytes.expose().to_vec());
             }
             Action::Busy(..) => return,
+            Action::TakePulse => {
+                let partner = &self.hosts[self.host_of(host.machine.partner())];
+                if partner.paused && partner.keeps_pulse {
+                    self.tell(PULSE_TAKES, process, MachineEvent::PartnerIsBehind);
+                }
+                return;
+            }
             Action::ReadTrail { time_ms, from } => {
                 return self.tell(self.sync_time, process, host.read_trail(time_ms, from));
             }

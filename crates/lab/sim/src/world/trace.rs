@@ -40,6 +40,7 @@ impl Trace {
             Action::Send { to, bytes, .. } => format!("-> {} {}", name(*to), describe(bytes)),
             Action::ToPartner { bytes, .. } => format!("-> partner, {} bytes", bytes.len()),
             Action::Busy(..) => "Busy".into(),
+            Action::TakePulse => "TakePulse".into(),
             Action::Load => "Load".into(),
             Action::ReadTrail { .. } => format!("{action:?}"),
             Action::Node(Output::Fetch { peer, ids, .. }) => {

@@ -84,11 +84,14 @@ fn a_restarted_node_with_many_deeds_would_refuse_in_time() {
 
 /// A site's two machines share a core, which each has in turn.
 #[test]
-fn two_machines_that_are_equally_short_of_cpu_would_keep_their_roles() {
+fn two_machines_that_are_equally_short_of_cpu_keep_their_roles() {
     let takeovers = |slice: Micros| {
         let mut net = Net::warm();
         net.world().add_standby(A);
         net.wait(3 * SECOND);
+        [Side::First, Side::Second]
+            .into_iter()
+            .for_each(|side| net.world().keep_pulse(keybraid_core::MachineId { node: A, side }));
         let mut runs = vec![net.status(A).run];
         for side in [Side::Second, Side::First].into_iter().cycle().take(40) {
             let wait = net.begin(at(side, Fault::Pause(A)));
@@ -101,8 +104,5 @@ fn two_machines_that_are_equally_short_of_cpu_would_keep_their_roles() {
         runs.len() - 1
     };
     assert_eq!(takeovers(30 * MILLISECOND), 0);
-    let count = takeovers(120 * MILLISECOND);
-    keybraid_bugs::open_bug("S11", "needless takeover", || {
-        assert_eq!(count, 0, "there was a needless takeover")
-    });
+    assert_eq!(takeovers(120 * MILLISECOND), 0, "there was a needless takeover");
 }

@@ -1,6 +1,5 @@
 //! Sites whose machines are short of CPU, played as a string of pauses.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, MachineId, Micros, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, Fault, Which};
 
@@ -95,7 +94,7 @@ fn pause_after_lateness(net: &mut Net) {
 /// A client may have waited half a second for the other machine, and gives up after one.
 #[test]
 fn a_starved_standby_keeps_no_slave_waiting_for_a_partner_that_has_stopped() {
-    let (mut net, _) = covered();
+    let (mut net, _) = covered_with_pulses();
     let pair = Pair::new(1, B, A);
     let keys = net.ask(&pair).unwrap();
     pause_after_lateness(&mut net);
@@ -115,11 +114,45 @@ fn a_starved_standby_keeps_no_slave_waiting_for_a_partner_that_has_stopped() {
 }
 
 #[test]
-fn a_standby_that_has_been_running_late_would_take_over_in_time() {
+fn a_standby_that_has_been_running_late_takes_over_in_time() {
     let (mut net, _) = covered();
     pause_after_lateness(&mut net);
     let (before, began) = (takeovers(&mut net), net.now());
     net.within(6 * SECOND, |net| takeovers(net) > before);
     let took = net.now() - began;
-    open_bug("S797", "it took", || assert!(took <= DEADLINE, "it took {took} µs"));
+    assert!(took <= DEADLINE, "it took {took} µs");
+}
+
+fn covered_with_pulses() -> (Net, Pair) {
+    let (mut net, pair) = covered();
+    [MachineId::first(A), MachineId::first(A).partner()]
+        .into_iter()
+        .for_each(|it| net.world().keep_pulse(it));
+    (net, pair)
+}
+
+/// S11
+#[test]
+fn a_long_turn_at_either_machine_changes_no_role_and_costs_no_rekey() {
+    let (mut net, pair) = covered_with_pulses();
+    for which in [Which::Active, Which::Standby] {
+        let (turn, call) = (net.begin(Fault::Pause(A).at(which)), net.begin_asking(&pair));
+        net.wait(130 * MILLISECOND);
+        net.end(turn);
+        for _ in 0..50 {
+            net.wait(MILLISECOND);
+            assert!(net.status(A).machine.covered, "it lost its cover");
+        }
+        net.finish_asking(&pair, call).unwrap().unwrap();
+        net.rekey_for(10 * SECOND, &pair);
+    }
+    assert_eq!(takeovers(&mut net), 0);
+}
+
+#[test]
+fn a_pulse_does_not_keep_a_healthy_standby_from_an_engine_that_stays_behind() {
+    let (mut net, _) = covered_with_pulses();
+    net.begin(Fault::Pause(A).at(Which::Active));
+    net.wait(DEADLINE);
+    assert_eq!(takeovers(&mut net), 1);
 }

@@ -61,6 +61,8 @@ pub enum Event {
     Expiring(bool),
     /// Calls are queueing here, and this node's other machines should send fewer.
     Busy(NodeId, Busy),
+    /// Answers [`Action::TakePulse`].
+    PartnerIsBehind,
 }
 
 #[derive(Debug)]
@@ -75,6 +77,8 @@ pub enum Action {
     Load,
     /// Read a page of the audit trail's entries about keys in this time, from the entry of this number.
     ReadTrail { time_ms: Range<u64>, from: u64 },
+    /// Ask the partner's process, by a way that waits for neither engine, whether its engine is at work but behind.
+    TakePulse,
     /// Calls are queueing at this node, which may be this machine's own. Admitting calls is the driver's job.
     Busy(NodeId, Busy),
 }

@@ -1,7 +1,8 @@
 //! How late this machine has been running, and what it does about that.
 //!
 //! A machine that is short of CPU probably shares the trouble with its partner. A change of role would only
-//! add to it, so the machine waits longer for the other, and sends it fewer messages. A healthy machine
+//! add to it, so the machine waits longer for one that shows a [pulse](super::health::pulse), and sends it fewer messages.
+//! A healthy machine
 //! allows nothing, and still replaces a partner that is starved, or whose line loses packets.
 
 use crate::{MILLISECOND, Micros, SECOND};
@@ -31,6 +32,7 @@ const WINDOW: Micros = SECOND;
 #[derive(Default)]
 pub(super) struct Lateness {
     estimate: f64,
+    longest: f64,
     at: Micros,
     last_episode_ended: Micros,
     rested_until: Micros,
@@ -65,7 +67,9 @@ impl Lateness {
 
     /// Something that was due `late` ago has only now been seen to.
     fn note(&mut self, now: Micros, late: Micros) {
-        self.estimate *= (-((now - self.at) as f64) / MEMORY as f64).exp();
+        let fading = (-((now - self.at) as f64) / MEMORY as f64).exp();
+        self.estimate *= fading;
+        self.longest = (self.longest * fading).max(late as f64);
         self.at = now;
         let counted = (late as f64).min(FIRST_EPISODE + 4.0 * self.estimate);
         // All that piled up in one stall is one episode.
@@ -78,6 +82,12 @@ impl Lateness {
     /// What to add to a wait for another machine.
     pub fn allowance(&self) -> Micros {
         ((TAIL * (self.estimate - USUAL)) as Micros).min(MAX_ALLOWANCE)
+    }
+
+    /// What to add to a wait for a partner that shows no pulse. A host that stops whole processes, as under a quota,
+    /// stops that one for about as long as this one.
+    pub fn like_own_stalls(&self) -> Micros {
+        self.allowance().min((1.5 * self.longest) as Micros)
     }
 
     /// What a round trip to another node may take on top of the usual, if that one is as late.

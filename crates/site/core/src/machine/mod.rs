@@ -87,6 +87,7 @@ impl Machine {
             disk,
             peer_table,
             reach,
+            pulse: Default::default(),
             recordings,
             recall,
             recoveries,
@@ -189,6 +190,7 @@ impl Machine {
             }
             Event::Expiring(is_expiring) => self.parts.port.is_expiring = is_expiring,
             Event::Busy(node, busy) => self.tell_of_queue(node, busy),
+            Event::PartnerIsBehind => self.parts.pulse.on_busy(now.micros),
             Event::TakeOver => self.take_over_on_word(),
         }
     }

@@ -5,6 +5,7 @@ use rand::CryptoRng;
 use super::calls::Calls;
 use super::election::Election;
 use super::election::notes::Notes;
+use super::health::pulse::{Pulse, Silence};
 use super::health::reach::Reach;
 use super::identity::latest::Latest;
 use super::identity::peer_table::PeerTable;
@@ -31,6 +32,7 @@ pub(super) struct Parts {
     pub peer_table: PeerTable,
     pub election: Election,
     pub reach: Reach,
+    pub pulse: Pulse,
     pub notes: Notes,
     pub recordings: Recordings,
     pub recall: Recall,
@@ -69,6 +71,15 @@ impl Parts {
         self.port.time() >= self.hurries_until
             && (self.reach.should_yield(&mut self.port)
                 || !self.election.is_heard_since(since.saturating_sub(LATELY)))
+    }
+
+    /// Call on every poll while the partner owes a message by `due`. Returns whether to go on waiting for that.
+    pub fn awaits_partner(&mut self, due: Micros) -> bool {
+        let silence = self.pulse.judge(&mut self.port, due);
+        if silence == Silence::Suspect {
+            self.miss_partner();
+        }
+        silence != Silence::TooLong
     }
 
     /// Call on every poll while the partner is silent. What a claim must first show is then known in time.

@@ -155,6 +155,11 @@ impl Port {
         usual + self.lateness.allowance()
     }
 
+    /// The same for a partner whose [pulse](super::health::pulse) does not show it to be busy.
+    pub fn partner_patience(&self, usual: Micros) -> Micros {
+        usual + self.lateness.like_own_stalls()
+    }
+
     /// Whether a repeating job is due. If so, it next is after `period`.
     pub fn is_due(&mut self, next: &mut Micros, period: Micros) -> bool {
         let due = self.time() >= *next;

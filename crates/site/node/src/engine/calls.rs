@@ -106,7 +106,17 @@ mod tests {
 
     fn engine(events: mpsc::UnboundedSender<Event>) -> EngineHandle {
         let (moves, admission, busy_nodes, history, meter, company, first_needed_mask) = Default::default();
-        EngineHandle { events, moves, admission, busy_nodes, history, meter, company, first_needed_mask }
+        EngineHandle {
+            pulse_wanted: Default::default(),
+            events,
+            moves,
+            admission,
+            busy_nodes,
+            history,
+            meter,
+            company,
+            first_needed_mask,
+        }
     }
 
     fn collect(calls: &mut Calls, now: Micros) -> (Option<Input>, oneshot::Receiver<(Answer, Stages)>) {

@@ -104,6 +104,7 @@ pub(super) enum Event {
 pub struct EngineHandle {
     pub(super) events: mpsc::UnboundedSender<Event>,
     pub busy_nodes: Arc<BusyNodes>,
+    pub pulse_wanted: Arc<tokio::sync::Notify>,
     /// With those of the recoveries that the core has heard of.
     pub(crate) moves: tokio::sync::watch::Sender<Arc<keybraid_core::Moves>>,
     pub history: Notes,
@@ -250,6 +251,7 @@ mod tests {
             moves: Default::default(),
             events: mpsc::unbounded_channel().0,
             busy_nodes: Arc::default(),
+            pulse_wanted: Default::default(),
             history: Notes::default(),
             meter: Meter::default(),
             admission: Default::default(),

@@ -113,6 +113,7 @@ impl Engine {
         let handle = EngineHandle {
             events: sender,
             busy_nodes: Arc::default(),
+            pulse_wanted: Default::default(),
             moves: watch::Sender::new(machine.moves().clone()),
             history: Default::default(),
             meter: Default::default(),
@@ -395,6 +396,7 @@ impl Engine {
                 self.peers.send(partner, line, bytes.expose());
             }
             Action::Busy(node, busy) => self.handle.busy_nodes.hear(std::time::Instant::now(), node, busy),
+            Action::TakePulse => self.handle.pulse_wanted.notify_one(),
             Action::Load => self.disk.submit(Job::Load),
             Action::ReadTrail { time_ms, from } => self.disk.submit(Job::ReadTrail { time_ms, from }),
         }

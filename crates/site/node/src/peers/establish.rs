@@ -114,7 +114,7 @@ pub async fn accept_peers(
     handshakes: usize,
     config: Current,
     events: PeerEvents,
-    others: [Callers; 4],
+    others: [Callers; 5],
     audit: AuditReader,
     meter: Meter,
 ) {
@@ -127,7 +127,7 @@ pub async fn accept_peers(
 struct Reception {
     config: Current,
     events: PeerEvents,
-    others: [Callers; 4],
+    others: [Callers; 5],
     audit: AuditReader,
     meter: Meter,
     log: Arc<Throttle>,

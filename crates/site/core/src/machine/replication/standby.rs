@@ -198,7 +198,7 @@ impl Standby {
     }
 
     fn note_any_stall(&mut self, port: &Port) {
-        if port.time() >= self.sent_at + self.beat + port.patience(OVERDUE) {
+        if port.time() >= self.sent_at + self.beat + port.partner_patience(OVERDUE) {
             self.first_since_stall = self.sent + 1;
         }
     }

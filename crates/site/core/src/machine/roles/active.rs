@@ -11,7 +11,6 @@ use crate::journal::decode;
 use crate::machine::api::Action;
 use crate::machine::election::Plan;
 use crate::machine::health::lag::Lag;
-use crate::machine::health::reach::ANSWER_WITHIN;
 use crate::machine::messages::{Call, Candidate, Follow, Order, ToPartner};
 use crate::machine::parts::{LATELY, Parts};
 use crate::machine::port::Port;
@@ -639,16 +638,12 @@ impl Active {
         let silent_since = self.standby.as_ref().and_then(|standby| standby.silent_since);
         // Nothing waits for a lone machine's standby, which may be busy with its copy.
         let silence = if self.is_alone() { PATIENCE } else { SILENCE };
-        if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence)))
+        if silent_since.is_some_and(|at| !parts.awaits_partner(at + silence))
             || (self.standby.is_some() && !parts.port.has_partner())
         {
             let unheard = self.standby.as_ref().filter(|standby| standby.confirmed == 0);
             self.unheard = unheard.map(|standby| (standby.session, now + PATIENCE));
             self.end_session();
-        } else if silent_since
-            .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence - ANSWER_WITHIN)))
-        {
-            parts.miss_partner();
         }
         let synced = self.standby.as_ref().map_or(0, |standby| standby.synced);
         let there = parts.port.machines.side.other();

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use crate::encoding::encode_secret;
 use crate::env::STARVED_SLACK;
 use crate::journal::{Records, decode};
-use crate::machine::health::reach::ANSWER_WITHIN;
 use crate::machine::lateness::Transit;
 use crate::machine::messages::{Call, Follow, Lead, Order, ToPartner};
 use crate::machine::parts::Parts;
@@ -218,11 +217,6 @@ impl Following {
         }
         let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
         let overdue = OVERDUE + if disk.preload.is_behind() { LOADING_TAKES } else { 0 };
-        let follows =
-            !is_hung && port.has_partner() && !port.has_waited_until(self.beat_due + port.patience(overdue));
-        if follows && port.has_waited_until(self.beat_due + port.patience(OVERDUE - ANSWER_WITHIN)) {
-            parts.miss_partner();
-        }
-        follows
+        !is_hung && port.has_partner() && parts.awaits_partner(self.beat_due + overdue)
     }
 }
