@@ -102,6 +102,21 @@ async fn a_slow_site_is_not_asked_everything_twice() {
     assert!(calls.iter().map(|calls| calls.load(Ordering::Relaxed)).sum::<usize>() < 13);
 }
 
+/// Each twin begins with no memory of a slow answer, like a pool's new connection.
+#[tokio::test]
+async fn needless_second_tries_have_a_budget() {
+    let (site, [_, second]) = site([(60, Some(200), ""), SILENT]).await;
+    let mut in_time = 0;
+    for _ in 0..30 {
+        let (began, before) = (std::time::Instant::now(), second.load(Ordering::Relaxed));
+        assert_eq!(status(&mut site.twin()).await, Some(200));
+        // On a host that stalls, a later second try is right.
+        let is_early = began.elapsed() < Duration::from_millis(200);
+        in_time += usize::from(is_early && second.load(Ordering::Relaxed) > before);
+    }
+    assert!(in_time <= 8, "{in_time} calls of 30 were made twice");
+}
+
 #[tokio::test]
 async fn a_twin_first_asks_the_machine_that_answered() {
     let (mut site, [first, _]) = site([(0, Some(503), "catching_up"), SERVES]).await;

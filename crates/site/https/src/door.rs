@@ -2,7 +2,8 @@
 //!
 //! A handshake costs as much as ten calls. Callers who wait too long hang up and dial again, so a server that
 //! let handshakes delay its replies, or did them in order of arrival, could stay saturated for ever. The door has
-//! threads of its own. Addresses take turns, and in a rush each one's newest caller goes first, who is the least
+//! threads of its own, which [slow down](Host::spare_time) when they take cores that are needed inside.
+//! Addresses take turns, and in a rush each one's newest caller goes first, who is the least
 //! likely to leave before being served. In a lasting [flood](crate::flood), it also pushes out those of its address that
 //! have waited too long.
 
@@ -11,7 +12,6 @@ use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Bound;
-use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -38,6 +38,10 @@ pub trait Host: Clone + Send + Sync + 'static {
     fn tls(&self) -> Arc<ServerConfig>;
     /// How a handshake ended. The stream belongs to the runtime on which the door was opened.
     fn receive(&self, address: SocketAddr, handshake: io::Result<TlsStream>);
+    /// Ends when those who are inside can spare the time for another handshake. It is asked only if one is waiting.
+    fn spare_time(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -71,9 +75,10 @@ impl Door {
                         stream.set_nodelay(true)?;
                         let probes = socket2::TcpKeepalive::new().with_time(PROBE_AFTER);
                         socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
-                        let mut stream =
-                            turns.handshake(stream, address.ip(), &has_begun, || host.tls()).await?;
-                        move_to(&inside, &mut stream).map(|()| stream)
+                        let mut stream = turns
+                            .handshake(stream, address.ip(), &has_begun, || host.tls(), host.spare_time())
+                            .await?;
+                        stream.get_mut().0.move_to(&inside).map(|()| stream)
                     };
                     host.receive(address, stranger.allow(self.patience, handshake).await.flatten());
                 });
@@ -142,6 +147,7 @@ impl Turns {
         from: IpAddr,
         has_begun: &AtomicBool,
         tls: impl FnOnce() -> Arc<ServerConfig>,
+        spare_time: impl Future<Output = ()>,
     ) -> io::Result<TlsStream> {
         let mut acceptor = LazyConfigAcceptor::new(Default::default(), Socket(stream));
         let (cause, stream) = match (&mut acceptor).await {
@@ -156,6 +162,9 @@ impl Turns {
                 // First come new arrivals, departures and the handshakes that are half done.
                 let pass_on = async move {
                     tokio::task::yield_now().await;
+                    if !lock(&self.0).callers.is_empty() {
+                        spare_time.await;
+                    }
                     drop(turn);
                 };
                 match tokio::join!(hello.into_stream(tls()).into_fallible(), pass_on) {
@@ -217,13 +226,6 @@ fn explain(cause: io::Error) -> io::Error {
         }
         _ => cause,
     }
-}
-
-/// Has `runtime` watch the socket from now on, in place of the door.
-fn move_to(runtime: &Handle, stream: &mut TlsStream) -> io::Result<()> {
-    let (Socket(socket), _inside) = (stream.get_mut().0, runtime.enter());
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(())
 }
 
 #[cfg(test)]
@@ -321,7 +323,7 @@ mod tests {
         let tls = || keybraid_tls::api_server(&own, &trust).unwrap();
         let has_begun = AtomicBool::default();
         let (served, called, ()) = tokio::join!(
-            turns.handshake(listener.accept().await.unwrap().0, from, &has_begun, tls),
+            turns.handshake(listener.accept().await.unwrap().0, from, &has_begun, tls, async {}),
             connector.connect(from.into(), caller.unwrap()),
             async move {
                 for _ in 0..50 {

@@ -5,7 +5,8 @@
 //! few leave it each time that the runtime has done its other work.
 //!
 //! The line is fair between callers, by work, however many connections each has. It is self-clocked fair queueing:
-//! each piece of work is due after the caller's earlier ones, and later the larger it is.
+//! each piece of work is due after the caller's earlier ones, and later the larger it is. An urgent caller
+//! has a head start and a larger share, so that its wait stays short however many others there are.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -26,6 +27,9 @@ use crate::lock;
 const WORK_PER_ROUND: u32 = 64;
 /// How far a unit of work moves the line's clock.
 const TICKS_PER_UNIT: u64 = 64;
+/// Everyone else's small request is due within half of this from the clock.
+const HEAD_START: u64 = 2 * TICKS_PER_UNIT;
+const URGENT_SHARES: u64 = 16;
 /// How fast [`Backlog::pressure`] rises for each second of waiting beyond the steady, and the most that it does.
 const PRESSURE_GAIN: f32 = 40.0;
 const FASTEST_RISE: f32 = 3.0;
@@ -58,9 +62,12 @@ pub(crate) struct Line {
     pub pace: OnceLock<Box<Pace>>,
 }
 
-/// When all of one caller's work is due, by the line's clock. It changes only under the line's lock.
 #[derive(Default)]
-pub(crate) struct Usage(AtomicU64);
+pub(crate) struct Usage {
+    /// When all of one caller's work is due, by the line's clock. It changes only under the line's lock.
+    due: AtomicU64,
+    pub is_urgent: AtomicBool,
+}
 
 /// When it is due, and then the order of joining.
 type Position = (u64, u64);
@@ -90,7 +97,7 @@ impl Waiter {
 #[derive(Default)]
 struct State {
     waiters: BTreeMap<Position, Waiter>,
-    /// When the last to leave was due.
+    /// When the latest to leave was due, less the head start.
     clock: u64,
     joined: u64,
     /// How much has gone ahead in this round.
@@ -153,11 +160,12 @@ impl Line {
             state.work_passed += work;
             return None;
         }
-        let earlier_work_due = usage.0.load(Ordering::Relaxed);
-        let is_modest = work == 1 && earlier_work_due <= state.clock;
+        let earlier_work_due = usage.due.load(Ordering::Relaxed);
+        let is_modest = work == 1 && earlier_work_due <= state.clock + HEAD_START;
         state.joined += 1;
-        let position = (earlier_work_due.max(state.clock) + ticks, state.joined);
-        usage.0.store(position.0, Ordering::Relaxed);
+        let earliest = state.clock + if usage.is_urgent.load(Ordering::Relaxed) { 0 } else { HEAD_START };
+        let position = (earlier_work_due.max(earliest) + ticks, state.joined);
+        usage.due.store(position.0, Ordering::Relaxed);
         state.waiters.insert(position, Waiter { since: Instant::now(), work, is_modest, call: call() });
         drop(state);
         self.has_joiners.notify_one();
@@ -171,13 +179,14 @@ impl State {
         while self.work_passed < WORK_PER_ROUND
             && let Some(((due, _), waiter)) = self.waiters.pop_first()
         {
-            (self.clock, self.work_passed) = (due, self.work_passed + waiter.work);
+            self.clock = self.clock.max(due.saturating_sub(HEAD_START));
+            self.work_passed += waiter.work;
             called.push(waiter);
         }
 
         let now = Instant::now();
-        let waited =
-            called.iter().find(|waiter| waiter.is_modest).map_or(Duration::ZERO, |first| now - first.since);
+        let modest = called.iter().filter(|waiter| waiter.is_modest);
+        let waited = modest.map(|waiter| now - waiter.since).max().unwrap_or_default();
         let round = now - self.round_began.replace(now).unwrap_or(now);
         let (in_line, empty) = (waited.min(round), round.saturating_sub(waited));
         let rise = (PRESSURE_GAIN * waited.as_secs_f32() - FASTEST_FALL).min(FASTEST_RISE);
@@ -233,15 +242,19 @@ impl Drop for Leaving<'_> {
     fn drop(&mut self) {
         let mut state = lock(&self.place.line.state);
         if state.waiters.remove(&self.position).is_some() {
-            self.place.usage.0.fetch_sub(self.ticks, Ordering::Relaxed);
+            self.place.usage.due.fetch_sub(self.ticks, Ordering::Relaxed);
         }
     }
 }
 
 impl Wake for Place {
     fn wake(self: Arc<Self>) {
+        let shares = if self.usage.is_urgent.load(Ordering::Relaxed) { URGENT_SHARES } else { 1 };
         if !self.is_waiting.swap(true, Ordering::SeqCst)
-            && self.line.join(&self.usage, 1, TICKS_PER_UNIT, || Call::ToRead(self.clone())).is_none()
+            && self
+                .line
+                .join(&self.usage, 1, TICKS_PER_UNIT / shares, || Call::ToRead(self.clone()))
+                .is_none()
         {
             self.call(Duration::ZERO);
         }

@@ -10,11 +10,18 @@ use std::time::{Duration, Instant};
 use keybraid_tls::{Identity, Role, ServerConfig};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
 
 use crate::connection::{Connection, Terms};
 use crate::line::Line;
 use crate::roster::{Eviction, Roster, SeatLimits, Standing};
 use crate::{Door, Host, HttpRequest, Response, TlsStream, lock};
+
+/// A runtime that takes longer to get to a task has no time to spare.
+const ON_TIME: Duration = Duration::from_millis(1);
+const YIELD_PER_LATENESS: u32 = 3;
+/// However busy it is, each of the door's threads begins a handshake this often.
+const LONGEST_YIELD: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServeLimits {
@@ -70,11 +77,13 @@ struct Shared {
     on_refusal: OnceLock<Box<RefusalHandler>>,
     on_caller: OnceLock<Box<CallerHandler>>,
     judge: OnceLock<Box<Judge>>,
+    is_urgent: OnceLock<Box<Urgency>>,
     /// How often the judge may have changed its mind.
     reviews: AtomicU64,
 }
 
 type Judge = dyn Fn(&Identity) -> Standing + Send + Sync;
+type Urgency = dyn Fn(&str) -> bool + Send + Sync;
 type CallerHandler = dyn Fn(&Identity) + Send + Sync;
 type RefusalHandler = dyn Fn(IpAddr, &io::Error) + Send + Sync;
 
@@ -92,6 +101,7 @@ impl Server {
             on_refusal: OnceLock::new(),
             on_caller: OnceLock::new(),
             judge: OnceLock::new(),
+            is_urgent: OnceLock::new(),
             reviews: AtomicU64::new(0),
         }))
     }
@@ -124,6 +134,11 @@ impl Server {
     /// [`review`](Self::review). There can be only one.
     pub fn judge_by(&self, judge: impl Fn(&Identity) -> Standing + Send + Sync + 'static) {
         self.0.judge.get_or_init(|| Box::new(judge));
+    }
+
+    /// Has the requests of these callers in good standing read ahead of others'. It is asked when the judge is.
+    pub fn hurry(&self, is_urgent: impl Fn(&str) -> bool + Send + Sync + 'static) {
+        self.0.is_urgent.get_or_init(|| Box::new(is_urgent));
     }
 
     /// Call it once the judge may have changed its mind. That holds from each caller's next request. The result
@@ -190,10 +205,18 @@ impl Server {
         }
 
         let (limits, occupant) = (self.0.limits, seat.occupant.clone());
+        let usage = seat.usage.clone();
+        let rank = |verdict: &Verdict| {
+            let is_urgent = |name: &str| self.0.is_urgent.get().is_some_and(|is_urgent| is_urgent(name));
+            let is_urgent = matches!(&verdict.standing, Standing::Good(name) if is_urgent(name));
+            usage.is_urgent.store(is_urgent, Ordering::Relaxed);
+        };
+        rank(&verdict);
         let terms = || {
             if verdict.review != self.0.reviews.load(Ordering::SeqCst) {
                 verdict = self.judge(&caller);
                 occupant.note(verdict.is_good());
+                rank(&verdict);
             }
             let is_operator = caller.role == Role::Operator && verdict.is_good();
             Terms {
@@ -251,6 +274,24 @@ where
 {
     fn tls(&self) -> Arc<ServerConfig> {
         lock(&self.server.0.tls).clone()
+    }
+
+    /// A rush of handshakes slows down as the runtime and the handler's queue fall behind, whatever holds them up.
+    async fn spare_time(&self) {
+        let (line, began) = (self.server.0.line.clone(), Instant::now());
+        let caught_up = self.inside.spawn(async move {
+            if let Some(pace) = line.pace.get() {
+                pace().await;
+            }
+        });
+        let _ = timeout(LONGEST_YIELD, async {
+            let _ = caught_up.await;
+            let late = began.elapsed().saturating_sub(ON_TIME);
+            if !late.is_zero() {
+                sleep(YIELD_PER_LATENESS * late).await;
+            }
+        })
+        .await;
     }
 
     fn receive(&self, address: SocketAddr, handshake: io::Result<TlsStream>) {

@@ -71,6 +71,40 @@ async fn requests_are_not_read_faster_than_the_handlers_queue_takes_them() {
     }
 }
 
+#[tokio::test]
+async fn an_urgent_caller_that_comes_last_in_a_rush_is_not_served_last() {
+    let order = Arc::new(Mutex::new(Vec::new()));
+    let noted = order.clone();
+    let site = Site::start(ServeLimits::default(), move |caller, _| {
+        noted.lock().unwrap().push(caller.name.clone());
+        async { response::json(StatusCode::OK, &()) }
+    })
+    .await;
+    let (release, released) = tokio::sync::watch::channel(false);
+    site.server.hurry(|name| name == "urgent");
+    let mut callers = Vec::new();
+    for name in (0..2 * CALLERS).map(|number| format!("caller-{number}")).chain(["urgent".into()]) {
+        callers.push(site.raw_as(&name).await);
+    }
+    while site.server.connections() < callers.len() {
+        tokio::task::yield_now().await;
+    }
+    site.server.pace_by(move || {
+        let mut released = released.clone();
+        async move { drop(released.wait_for(|is| *is).await) }
+    });
+    for caller in &mut callers {
+        tokio::task::unconstrained(caller.write_all(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n")).await.unwrap();
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    release.send_replace(true);
+    for caller in &mut callers {
+        assert_eq!(caller.read_u8().await.unwrap(), b'H');
+    }
+    let place = order.lock().unwrap().iter().position(|name| &**name == "urgent").unwrap();
+    assert!(place < 2 * CALLERS - 100, "{place} went ahead of it");
+}
+
 /// One caller sends `flood` on each of its connections, and then another sends one small request. Returns how
 /// many of the first's requests went ahead of that.
 async fn served_before_a_modest_caller(connections: usize, flood: &str) -> usize {

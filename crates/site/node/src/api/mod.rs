@@ -94,6 +94,14 @@ impl Api {
             let config: Arc<Loaded> = current.borrow().clone();
             config.standing(caller)
         });
+        let current = config.clone();
+        server.hurry(move |name| {
+            current
+                .borrow()
+                .directory
+                .find(name)
+                .is_some_and(|it| it.priority == keybraid_core::Priority::Critical)
+        });
         let pacer = engine.clone();
         server.pace_by(move || pacer.taken());
         let keys = Arc::new(KeyService::new(engine.clone(), config.clone(), audit.clone(), refused, gateway));

@@ -2,75 +2,77 @@
 //!
 //! Every reply waits for the next commit, and the line is paced by the engine and not by the disk. So a burst of
 //! large calls would make that commit tens of megabytes, and hold up every class.
+//!
+//! A call has its room until it is answered, however slow the disk is. Calls that wait for a hung node could so hold all
+//! of it. So each destination also has a seat of its own, for one call.
 
 use std::collections::HashMap;
-use std::pin::Pin;
+use std::hash::Hash;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keybraid_core::AppName;
+use keybraid_core::{AppName, NodeId};
 use keybraid_https::Turn;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-/// The bytes of key, for all masters and for each. The largest call has 128 KiB.
+/// The bytes of key, for all masters and for each.
 const ALL_BYTES: usize = 2 << 20;
+const LARGEST_BYTES: usize = 128 << 10;
 const MASTERS_BYTES: usize = ALL_BYTES / 2;
 /// A smaller call costs the disk little beside its work, which the line bounds.
 const LARGE_BYTES: u32 = 8 << 10;
 /// From this wait on, normal calls are shed too.
 const LONGEST_WAIT: Duration = Duration::from_millis(90);
-/// A call that takes longer is waiting for key or for a peer, which costs the disk nothing. Under [`LONGEST_WAIT`], so
-/// that such calls shut nobody out.
-const ROOM_LASTS: Duration = Duration::from_millis(80);
 
 /// A small call needs none.
 #[derive(Default)]
-pub(super) struct Room(Option<[OwnedSemaphorePermit; 2]>);
-
-impl Room {
-    pub async fn hold_for<F: Future>(self, mut call: Pin<&mut F>) -> F::Output {
-        if self.0.is_some()
-            && let Ok(answer) = Box::pin(timeout(ROOM_LASTS, call.as_mut())).await
-        {
-            return answer;
-        }
-        drop(self);
-        call.await
-    }
+pub(super) struct Room {
+    _permits: Option<[OwnedSemaphorePermit; 2]>,
 }
 
 pub(super) struct LargeCalls {
-    all: Arc<Semaphore>,
+    shared: Arc<Semaphore>,
     /// So that one master's flood is not ahead of another's call. Only enrolled names enter.
-    by_master: Mutex<HashMap<AppName, Arc<Semaphore>>>,
+    by_master: Shares<AppName, MASTERS_BYTES>,
+    seats: Shares<NodeId, LARGEST_BYTES>,
 }
 
 impl Default for LargeCalls {
     fn default() -> Self {
-        Self { all: Semaphore::new(ALL_BYTES).into(), by_master: Mutex::default() }
+        let shared = Semaphore::new(ALL_BYTES - LARGEST_BYTES).into();
+        Self { shared, by_master: Shares(Mutex::default()), seats: Shares(Mutex::default()) }
     }
 }
 
 impl LargeCalls {
     /// `None` if the call must be refused. Its wait is added to its `turn`.
-    pub async fn enter(&self, master: &AppName, bytes: u32, turn: &mut Turn) -> Option<Room> {
+    pub async fn enter(&self, master: &AppName, to: NodeId, bytes: u32, turn: &mut Turn) -> Option<Room> {
         if bytes < LARGE_BYTES {
             return Some(Room::default());
         }
-        let (own, began) = (self.of(master), Instant::now());
+        let (own, began) = (self.by_master.of(master), Instant::now());
         let both = async {
             let own = own.acquire_many_owned(bytes).await.ok()?;
-            Some([own, self.all.clone().acquire_many_owned(bytes).await.ok()?])
+            let place = tokio::select! {
+                biased;
+                seat = self.seats.of(&to).acquire_many_owned(bytes) => seat,
+                shared = self.shared.clone().acquire_many_owned(bytes) => shared,
+            };
+            Some([own, place.ok()?])
         };
-        let room = timeout(LONGEST_WAIT.saturating_sub(turn.waited), both).await.ok().flatten();
+        let room = timeout(LONGEST_WAIT.saturating_sub(turn.waited), Box::pin(both)).await.ok().flatten();
         turn.waited += began.elapsed();
-        room.map(|permits| Room(Some(permits)))
+        room.map(|permits| Room { _permits: Some(permits) })
     }
+}
 
-    fn of(&self, master: &AppName) -> Arc<Semaphore> {
-        let mut by_master = self.by_master.lock().expect("no holder panics");
-        by_master.entry(master.clone()).or_insert_with(|| Semaphore::new(MASTERS_BYTES).into()).clone()
+struct Shares<K, const BYTES: usize>(Mutex<HashMap<K, Arc<Semaphore>>>);
+
+impl<K: Clone + Eq + Hash, const BYTES: usize> Shares<K, BYTES> {
+    fn of(&self, holder: &K) -> Arc<Semaphore> {
+        let mut all = self.0.lock().expect("no holder panics");
+        all.entry(holder.clone()).or_insert_with(|| Semaphore::new(BYTES).into()).clone()
     }
 }
 
@@ -81,8 +83,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_few_large_calls_are_unanswered_at_once_and_one_master_has_at_most_half() {
         let calls = LargeCalls::default();
-        let enter =
-            async |master: &str, bytes| calls.enter(&master.into(), bytes, &mut Turn::default()).await;
+        let enter = async |master: &str, bytes| {
+            calls.enter(&master.into(), NodeId(1), bytes, &mut Turn::default()).await
+        };
         let mut held = Vec::new();
         for (master, expected) in [("a", 8), ("b", 16), ("c", 16)] {
             for _ in 0..20 {
@@ -98,11 +101,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn calls_that_wait_for_a_hung_node_shut_nobody_out() {
         let calls = LargeCalls::default();
-        let enter = async |master: &str| calls.enter(&master.into(), 128 << 10, &mut Turn::default()).await;
+        let enter = async |master: &str, to| {
+            calls.enter(&master.into(), NodeId(to), 128 << 10, &mut Turn::default()).await
+        };
+        let (mut held, began) = (Vec::new(), Instant::now());
         for master in ["a", "b"].repeat(8) {
-            let room = enter(master).await.unwrap();
-            tokio::spawn(async { room.hold_for(std::pin::pin!(std::future::pending::<()>())).await });
+            held.push(enter(master, 1).await.unwrap());
         }
-        assert!(enter("c").await.is_some());
+        assert!(enter("c", 2).await.is_some());
+        assert_eq!(began.elapsed(), Duration::ZERO, "it had to wait");
     }
 }
