@@ -33,8 +33,9 @@ const URGENT_SHARES: u64 = 16;
 /// How fast [`Backlog::pressure`] rises for each second of waiting beyond the steady, and the most that it does.
 const PRESSURE_GAIN: f32 = 40.0;
 const FASTEST_RISE: f32 = 3.0;
-/// It falls at this rate while nobody waits.
-const FASTEST_FALL: f32 = PRESSURE_GAIN * Backlog::STEADY_WAIT.as_secs_f32();
+/// It falls at this rate while nobody waits. Most of an admitted call's cost shows a few tenths of a second later, so
+/// at 1 a machine swung between serving all and none. Any slower, and refusals would outlast an overload by over 2 s.
+const FASTEST_FALL: f32 = 1.0 / 3.0;
 
 /// The state of the line, as a caller with one small request meets it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -189,7 +190,8 @@ impl State {
         let waited = modest.map(|waiter| now - waiter.since).max().unwrap_or_default();
         let round = now - self.round_began.replace(now).unwrap_or(now);
         let (in_line, empty) = (waited.min(round), round.saturating_sub(waited));
-        let rise = (PRESSURE_GAIN * waited.as_secs_f32() - FASTEST_FALL).min(FASTEST_RISE);
+        let rise = (PRESSURE_GAIN * (waited.as_secs_f32() - Backlog::STEADY_WAIT.as_secs_f32()))
+            .clamp(-FASTEST_FALL, FASTEST_RISE);
         let relieved = (self.pressure - FASTEST_FALL * empty.as_secs_f32()).max(0.0);
         self.pressure = (relieved + rise * in_line.as_secs_f32()).clamp(0.0, 1.0);
         Backlog { waited, pressure: self.pressure }
