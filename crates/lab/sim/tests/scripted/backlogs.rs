@@ -137,3 +137,26 @@ fn a_master_that_moves_with_many_tokens_is_served_under_a_new_one_at_once_and_ne
         assert_eq!(reply.unwrap().keys, keys.keys);
     }
 }
+
+#[test]
+fn a_hand_over_loses_none_of_thousands_of_ready_keys() {
+    let (mut net, pair) = (rich(), Pair::a_to_b().with(|it| it.count = 128));
+    net.world().add_standby(A);
+    net.wait(3 * SECOND);
+    for _ in 0..200 {
+        net.wait(SECOND / 50);
+        net.rekey(&pair);
+    }
+    net.wait(3 * SECOND);
+    let ready = |net: &Net| net.status(A).stocks.iter().map(|it| it.working_bytes).sum::<u64>();
+    let (before, uncollected) = (ready(&net), net.status(A).uncollected_keys);
+    assert!(before > 2048 * 32, "only {before} bytes are ready");
+    // The second comes before the first heir has made them all ready.
+    for pause in [SECOND / 100, 3 * SECOND] {
+        net.world().hand_over(A);
+        net.wait(pause);
+    }
+    assert!(ready(&net) >= before, "{} of {before} bytes are left", ready(&net));
+    assert_eq!(net.status(A).uncollected_keys, uncollected);
+    net.rekey_for(SECOND, &pair);
+}

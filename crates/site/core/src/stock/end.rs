@@ -12,7 +12,7 @@ mod shipping;
 mod terms;
 
 use super::context::{Common, Context};
-use super::ledger::{ForHome, Ledger};
+use super::ledger::{ForHome, Ledger, State};
 use super::local::deposits::Depositor;
 use super::order::Order;
 use super::shared::Shared;
@@ -34,6 +34,9 @@ use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
 const NAMED_WHILE_HEARD: Micros = 15 * SECOND;
+const INHERITED_AT_ONCE: usize = 1024;
+/// To make a key ready costs as much as to look at so many.
+const COST_OF_INHERITING: usize = 16;
 const BAD_FRAME_ALARM: Micros = 5 * SECOND;
 
 pub(super) struct End {
@@ -42,6 +45,8 @@ pub(super) struct End {
     pub shared: Shared,
     /// A copy of this node may have had a session since the keys up to this one were bound.
     pub earlier_keys: KeyId,
+    /// The last run's unissued keys that are yet to be made ready.
+    bequest: Vec<KeyId>,
     landing: Landing,
     pub ledger_sync: LedgerSync,
     pub depositor: Depositor,
@@ -58,6 +63,7 @@ impl End {
             source: (id.source == env.me()).then(|| Source::new(id).into()),
             shared: Shared::new(env, id),
             earlier_keys: KeyId::default(),
+            bequest: Vec::new(),
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
             depositor: Depositor::default(),
@@ -239,6 +245,7 @@ impl End {
     /// Ends the run. Returns the unissued keys if it `has_heir`, and otherwise discards them. Pledged ones stay, since
     /// a successor may have issued them.
     pub fn stop(&mut self, env: &mut Env, ledger: &mut Ledger, has_heir: bool) -> Vec<KeyId> {
+        self.take_bequest(env.now, ledger, usize::MAX);
         let Some(source) = self.source.as_mut().filter(|it| has_heir || !it.has_pledged()) else {
             return Vec::new();
         };
@@ -246,11 +253,21 @@ impl End {
         source.ready.carry_over(env, ledger)
     }
 
-    pub fn inherit(&mut self, now: Micros, ledger: &mut Ledger, id: KeyId) {
-        if let Some(source) = &mut self.source
-            && let Some(stored) = ledger.inherit(self.shared.id, id)
-        {
-            source.ready.inherit(now, id, stored);
+    /// The last run never issued these. Past the first few they are made ready in steps, once the ledgers are compared.
+    pub fn inherit(&mut self, now: Micros, ledger: &mut Ledger, ids: Vec<KeyId>) {
+        self.bequest = ids;
+        self.take_bequest(now, ledger, INHERITED_AT_ONCE);
+    }
+
+    /// Call for all of it before the ready keys are sifted or given up.
+    fn take_bequest(&mut self, now: Micros, ledger: &mut Ledger, most: usize) {
+        let Some(source) = &mut self.source else { return };
+        for id in self.bequest.drain(self.bequest.len().saturating_sub(most)..) {
+            // One that was pledged too is this run's already.
+            let is_untouched = ledger.get(self.shared.id, id).is_some_and(|held| held.state == State::Loaded);
+            if is_untouched && let Some(stored) = ledger.inherit(self.shared.id, id) {
+                source.ready.inherit(now, id, stored);
+            }
         }
     }
 
@@ -261,12 +278,14 @@ impl End {
     pub fn apply(&mut self, env: &mut Env, ledger: &mut Ledger, ruling: Ruling) {
         self.shared.pool.apply(env, &mut self.shared.channel, ruling);
         if !matches!(ruling, Ruling::Vouched | Ruling::Thaw | Ruling::DiscardFrozen) {
+            self.take_bequest(env.now, ledger, usize::MAX);
             self.source.iter_mut().for_each(|source| source.on_lineage_broken(env, ledger));
         }
     }
 
     /// Returns whether this is the source, which alone knows the paths.
     pub fn discard_by_path(&mut self, cx: &mut Context, is_doomed: &impl Fn(&[NodeId]) -> bool) -> bool {
+        self.take_bequest(cx.env.now, &mut cx.common.ledger, usize::MAX);
         self.source.as_mut().map(|source| source.discard_by_path(cx, &mut self.shared, is_doomed)).is_some()
     }
 
@@ -281,6 +300,7 @@ impl End {
             || self.ledger_sync.restoring.owes_any()
             || self.ledger_sync.is_waiting()
             || self.depositor.is_waiting()
+            || !self.bequest.is_empty()
             || self.landing.lacks_waybills()
             || self.source.as_deref().is_some_and(Source::is_waiting)
             // Its secret may be waiting for a second path.
@@ -353,6 +373,13 @@ impl End {
         self.take_early(cx);
         self.drop_lost_opening(cx);
         self.take_landed();
+        while !self.bequest.is_empty()
+            && self.ledger_sync.is_in_step()
+            && let room @ 1.. = cx.common.ledger.pace.room(cx.env)
+        {
+            self.take_bequest(cx.env.now, &mut cx.common.ledger, room.div_ceil(COST_OF_INHERITING));
+            cx.common.ledger.pace.spend(room);
+        }
         let shared = &mut self.shared;
         self.landing.ask_for_waybills(cx.env, &shared.channel);
         self.ledger_sync.compare(cx.env, cx.common, shared);

@@ -13,7 +13,7 @@ use crate::wire::StockId;
 use crate::{KeyId, MILLISECOND, Micros, SECOND, Secret};
 
 /// A step looks at no more keys than this, and ends no more than that.
-const SEEN_PER_STEP: usize = 4096;
+const SEEN_PER_STEP: usize = 1024;
 const ENDED_PER_STEP: usize = 256;
 /// Even on a busy machine.
 const NEXT_STEP_WITHIN: Micros = 20 * MILLISECOND;

@@ -25,6 +25,8 @@ const ROUND_TRIP_PER_MESSAGE: Micros = 8 * MILLISECOND;
 const MAX_UNCHECKED: usize = 1 << 16;
 /// To finish a key, or to owe it, costs as much as to look at this many.
 const COST_OF_CHANGE: usize = 4;
+/// So does its digest, since its page must be unpacked.
+const COST_OF_SUM: usize = 4;
 
 /// A range in which the other end has only these keys.
 struct Gaps {
@@ -166,8 +168,9 @@ impl Comparison {
         while !self.sums.is_whole()
             && let room @ 1.. = ledger.pace.room(env)
         {
-            let added = self.sums.extend(ledger.account(shared.id), shared.channel.leads, room);
-            ledger.pace.spend(added);
+            let added =
+                self.sums.extend(ledger.account(shared.id), shared.channel.leads, room.div_ceil(COST_OF_SUM));
+            ledger.pace.spend(added * COST_OF_SUM);
         }
         if self.sums.is_whole() && !std::mem::replace(&mut self.has_sent_sums, true) {
             self.on_asked(env, ledger, shared, 0..self.own_end);
