@@ -25,15 +25,17 @@ pub struct Masks {
     /// From `first` on, as far as any has been asked for.
     drawn: Arc<Mutex<Vec<Mixer>>>,
     second: Option<Mixer>,
+    /// What [`at`](Self::at) gave last. Each key with a token asks for it.
+    last: Arc<Mutex<Option<(MaskName, Mixer)>>>,
 }
 
 impl Masks {
     pub fn new(first: Epoch, mask: Mixer) -> Self {
-        Self { first, drawn: Arc::new(Mutex::new(vec![mask])), second: None }
+        Self { first, drawn: Arc::new(Mutex::new(vec![mask])), second: None, last: Arc::default() }
     }
 
     pub fn with_second(self, second: Option<Mixer>) -> Self {
-        Self { second, ..self }
+        Self { second, last: Arc::default(), ..self }
     }
 
     pub fn has_second(&self) -> bool {
@@ -46,11 +48,13 @@ impl Masks {
 
     /// That of this epoch, or the first if that is later.
     pub fn at(&self, epoch: Epoch) -> (MaskName, Mixer) {
-        let (name, mask) = self.unmixed_at(epoch);
-        match &self.second {
-            Some(second) => with_name(epoch_of(name), mask.with_second_mask(second)),
-            None => (name, mask),
-        }
+        let mut last = self.last.lock().expect("no holder panics");
+        last.take_if(|(name, _)| epoch_of(*name) != epoch.max(self.first));
+        let derive = || match (self.unmixed_at(epoch), &self.second) {
+            ((name, mask), Some(second)) => with_name(epoch_of(name), mask.with_second_mask(second)),
+            (unmixed, None) => unmixed,
+        };
+        last.get_or_insert_with(derive).clone()
     }
 
     /// The same, without any second mask.
