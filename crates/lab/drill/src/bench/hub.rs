@@ -12,8 +12,9 @@ const PAIRS: u32 = 11_000;
 /// Two connections for a master and one for its slave.
 const FILES_PER_PAIR: u64 = 3;
 const SPARE_FILES: u64 = 1000;
-/// How many pairs in a hundred make what share of the rekeys.
-const MIX: [(u32, f64); 3] = [(2, 0.3), (18, 0.4), (80, 0.3)];
+/// How many pairs in a hundred make what share of the rekeys. A pair's rekeys follow one another, so busier ones would
+/// measure only the wait.
+const MIX: [(u32, f64); 3] = [(5, 0.2), (25, 0.5), (70, 0.3)];
 const HEAD_START_S: f64 = 5.0;
 
 /// As many of [`PAIRS`] as one generator can hold connections for.
@@ -55,7 +56,7 @@ mod tests {
             let traffic = scenario(pairs_within(open_files), 10_000.0, 1.0).traffic;
             let pairs: u32 = traffic.iter().map(|it| it.pairs).sum();
             let rate: f64 = traffic.iter().map(|it| f64::from(it.pairs) * it.rekey_hz).sum();
-            assert!((rate - 10_000.0).abs() < 1.0 && traffic[0].rekey_hz > 25.0 * traffic[2].rekey_hz);
+            assert!((rate - 10_000.0).abs() < 1.0 && traffic[0].rekey_hz > 8.0 * traffic[2].rekey_hz);
             assert!(u64::from(pairs) * FILES_PER_PAIR + 256 <= open_files);
             assert_eq!(pairs >= PAIRS, open_files > 40_000);
         }
