@@ -9,7 +9,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
-/// rustls gives even one record to `writev`, which the kernel first checks as a write to any file. This `send`s it.
+/// Enough for the two records of a reply with one key.
+const JOINED_BYTES: usize = 512;
+
+/// rustls gives even one record to `writev`, which the kernel first checks as a write to any file. This `send`s it, or a
+/// few small ones together.
 pub struct Socket(pub TcpStream);
 
 impl Socket {
@@ -39,6 +43,14 @@ impl AsyncWrite for Socket {
     ) -> Poll<Result<usize>> {
         match bufs {
             [one] => self.poll_write(cx, one),
+            _ if bufs.iter().map(|buf| buf.len()).sum::<usize>() <= JOINED_BYTES => {
+                let (mut joined, mut end) = ([0; JOINED_BYTES], 0);
+                for buf in bufs {
+                    joined[end..][..buf.len()].copy_from_slice(buf);
+                    end += buf.len();
+                }
+                self.poll_write(cx, &joined[..end])
+            }
             _ => Pin::new(&mut self.0).poll_write_vectored(cx, bufs),
         }
     }

@@ -78,6 +78,7 @@ impl Call {
     /// It covers what the call means and not how it was written, so a retry may be worded otherwise.
     /// Tokens are stored, so what goes into one cannot change.
     pub(super) fn retry_token(&self) -> Option<RetryToken> {
+        self.retry.as_ref()?;
         match &self.ask {
             Ask::Supply => None,
             Ask::NewKeys { count, key_bytes, shielded } => {
