@@ -6,7 +6,7 @@ The aim was twice the rate of `e6b9ed0f`, and 0.6 of its CPU on Tidewater.
 **Outcome.** No change to threads, wake-ups or ticks was a clear gain, so none is in the code. The patches are against `51690d1a`: [ticks and quiet receipts](../unfinished/ticks.patch), and on top of that [the engine's thread](../unfinished/engine-thread.patch).
 
 Unless it says otherwise, a figure is from a quiet 32-core AMD EPYC virtual machine, with files in memory and a release build of 16 codegen units. Variants ran at once on separate cores, and changed places for each of three runs.
-Runs were 7 to 12 s, not the 90 that the targets ask for. Neighbouring runs of one build differ by up to a tenth. Every key was checked, and one run had violations: it is marked.
+Runs were 7 to 12 s, not the 90 that the targets ask for. Neighbouring runs of one build differ by up to a tenth. Every key was checked, and one run there had violations: it is marked. So had two runs of `steady` that a busy host starved. None of those was examined.
 
 ## The roofline
 
@@ -59,7 +59,7 @@ The package has LTO already, and the [release build](quick-build.md) stays cheap
 
 ## The hub
 
-`bench hub` had about 6,400 pairs, which is what 20,000 open files allow. It offers a fixed rate, so these are not capacities.
+`bench hub` had about 6,400 pairs, which is what 20,000 open files allow. It offers a fixed rate, so these are not capacities. The new build had the first patch.
 
 | | Offered | Served in time | p99, ms | The hub's µs for each |
 |---|---|---|---|---|
@@ -68,7 +68,7 @@ The package has LTO already, and the [release build](quick-build.md) stays cheap
 | 8 cores | 26,000 | 25,787; 25,190; 23,254 | 144; 179; 890 | 93; 92; 101 |
 
 At 135 µs two cores hold under 15,000, so 8 give about 1.7 times as much, where the target is 3. The hub uses 2.4 of them. 16 were not run: it starts four threads however many it has.
-Only [shards](shards.md) can lift that. The other 32 sites took 12 cores at that rate, so 100,000 needs several machines to measure.
+Only [shards](shards.md) can lift that. The other 32 sites took about 11 cores at that rate, so 100,000 needs several machines to measure.
 
 The case at first gave 2% of the pairs 30% of the rekeys. Those fell behind by their own waits, whatever the hub did.
 
