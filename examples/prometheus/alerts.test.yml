@@ -144,3 +144,52 @@ tests:
         exp_samples:
           - { labels: '{alertname="KeybraidNodeDown"}', value: 1 }
           - { labels: '{alertname="KeybraidMachinesDown"}', value: 1 }
+  # A standby's disk, a recorder's CPU and a recorder's line each slow a site. An idle relay's disk and another far witness do not.
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="keybraid",instance="a"}', values: 1x60 }
+      - { series: 'keybraid_info{instance="a",node="a",machine="a"}', values: 1x60 }
+      - { series: 'keybraid_has_applications{instance="a"}', values: 1x60 }
+      - { series: 'up{job="keybraid",instance="s"}', values: 1x60 }
+      - { series: 'keybraid_info{instance="s",node="a",machine="a.standby"}', values: 1x60 }
+      - { series: 'keybraid_has_applications{instance="s"}', values: 1x60 }
+      - { series: 'up{job="keybraid",instance="b"}', values: 1x60 }
+      - { series: 'keybraid_info{instance="b",node="b",machine="b"}', values: 1x60 }
+      - { series: 'keybraid_has_applications{instance="b"}', values: 1x60 }
+      - { series: 'up{job="keybraid",instance="r"}', values: 1x60 }
+      - { series: 'keybraid_info{instance="r",node="r",machine="r"}', values: 1x60 }
+      - { series: 'keybraid_has_applications{instance="r"}', values: 0x60 }
+      - { series: 'up{job="keybraid",instance="q"}', values: 1x60 }
+      - { series: 'keybraid_info{instance="q",node="q",machine="q"}', values: 1x60 }
+      - { series: 'keybraid_has_applications{instance="q"}', values: 0x60 }
+      - { series: 'keybraid_backed_seconds_total{instance="a",by="a.standby"}', values: 0+15x60 }
+      - { series: 'keybraid_backed_seconds_total{instance="b",by="r"}', values: 0+15x60 }
+      - { series: 'keybraid_sync_seconds_bucket{instance="a",le="0.02"}', values: 0+99x60 }
+      - { series: 'keybraid_sync_seconds_count{instance="a"}', values: 0+100x60 }
+      - { series: 'keybraid_sync_seconds_bucket{instance="s",le="0.02"}', values: 0+0x60 }
+      - { series: 'keybraid_sync_seconds_count{instance="s"}', values: 0+100x60 }
+      - { series: 'keybraid_sync_seconds_bucket{instance="q",le="0.02"}', values: 0+0x60 }
+      - { series: 'keybraid_sync_seconds_count{instance="q"}', values: 0+100x60 }
+      - { series: 'keybraid_wake_lateness_seconds_bucket{instance="r",le="0.02"}', values: 0+500x60 }
+      - { series: 'keybraid_wake_lateness_seconds_count{instance="r"}', values: 0+515x60 }
+      - { series: 'keybraid_wake_lateness_seconds_bucket{instance="b",le="0.02"}', values: 0+500x60 }
+      - { series: 'keybraid_wake_lateness_seconds_count{instance="b"}', values: 0+501x60 }
+      - { series: 'keybraid_round_trip_seconds_bucket{instance="b",to="r",le="0.02"}', values: 0+0x60 }
+      - { series: 'keybraid_round_trip_seconds_count{instance="b",to="r"}', values: 0+60x60 }
+      - { series: 'keybraid_round_trip_seconds_bucket{instance="b",to="q",le="0.02"}', values: 0+0x60 }
+      - { series: 'keybraid_round_trip_seconds_count{instance="b",to="q"}', values: 0+60x60 }
+      - { series: 'keybraid_wait_seconds_bucket{instance="a",call="enc_keys",le="0.2"}', values: 0+0x60 }
+      - { series: 'keybraid_wait_seconds_bucket{instance="a",call="enc_keys",le="+Inf"}', values: 0+9x60 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: KeybraidSlowSite
+        exp_alerts:
+          - exp_labels: { part: disk, machine: a.standby, severity: ticket }
+            exp_annotations:
+              summary: The disk at a.standby slows calls at a
+              runbook_url: &causes file:///usr/share/doc/keybraid/docs/diagnosis.md#causes
+          - exp_labels: { part: CPU, machine: r, severity: ticket }
+            exp_annotations: { summary: The CPU at r slows calls at b, runbook_url: *causes }
+          - exp_labels: { part: line, machine: r, severity: ticket }
+            exp_annotations: { summary: The line to r slows calls at b, runbook_url: *causes }
+      - { eval_time: 10m, alertname: KeybraidSlowKeys, exp_alerts: [] }

@@ -56,6 +56,30 @@ groups:
           sum by (node, reason) (
             label_replace(keybraid:going_without, "node", "$1", "source", "(.*)")
             or label_replace(keybraid:going_without, "node", "$1", "destination", "(.*)"))
+      # Most of its syncs take over 20 ms, or it runs that late more often than every other second.
+      - record: keybraid:slow_part
+        expr: |
+          label_replace(1 - rate(keybraid_sync_seconds_bucket{le="0.02"}[2m]) / ignoring (le) rate(keybraid_sync_seconds_count[2m]) > 0.5,
+            "part", "disk", "", "") * on (instance) group_left (node, machine) keybraid:machine
+          or label_replace(rate(keybraid_wake_lateness_seconds_count[2m]) - ignoring (le) rate(keybraid_wake_lateness_seconds_bucket{le="0.02"}[2m]) > 0.5,
+            "part", "CPU", "", "") * on (instance) group_left (node, machine) keybraid:machine
+      # Each machine that a site's replies rest on.
+      - record: keybraid:rests_on
+        expr: |
+          group by (site, machine) (
+            label_replace(keybraid:machine and on (instance) keybraid_has_applications == 1, "site", "$1", "node", "(.*)")
+            or label_replace(label_replace(
+              (rate(keybraid_backed_seconds_total[2m]) > 0.5) * on (instance) group_left (node) keybraid:machine,
+              "site", "$1", "node", "(.*)"), "machine", "$1", "by", "(.*)"))
+      - record: keybraid:slow_site
+        expr: |
+          group by (site, part, machine) (
+            keybraid:rests_on * on (machine) group_left (part) keybraid:slow_part{part="disk"}
+            or keybraid:rests_on * on (machine) group_left (part) keybraid:slow_part{part="CPU"}
+            or label_replace(label_replace(label_replace(
+              (1 - rate(keybraid_round_trip_seconds_bucket{le="0.02"}[2m]) / ignoring (le) rate(keybraid_round_trip_seconds_count[2m]) > 0.5)
+              * on (instance) group_left (node) keybraid:machine,
+              "site", "$1", "node", "(.*)"), "machine", "$1", "to", "(.*)"), "part", "line", "", "") and on (site, machine) keybraid:rests_on)
 
       - alert: KeybraidNodeDown
         expr: count(keybraid:site_out)
@@ -153,8 +177,19 @@ groups:
           summary: >-
             {{ $labels.kind }} at:{{ range printf "group by (subject) (keybraid_alarm{kind=%q})" $labels.kind | query | sortByLabel "subject" }} {{ .Labels.subject }};{{ end }}
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#answering-an-alarm
+      - alert: KeybraidSlowSite
+        expr: group by (part, machine) (keybraid:slow_site)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            The {{ $labels.part }} {{ if eq $labels.part "line" }}to{{ else }}at{{ end }} {{ $labels.machine }} slows calls
+            at{{ range printf "keybraid:slow_site{part=%q,machine=%q}" $labels.part $labels.machine | query | sortByLabel "site" }} {{ .Labels.site }}{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/diagnosis.md#causes
       - alert: KeybraidSlowKeys
-        expr: (histogram_quantile(0.99, rate(keybraid_wait_seconds_bucket[5m])) > 0.1) * on (instance) group_left (machine) keybraid:machine
+        expr: |
+          (histogram_quantile(0.99, rate(keybraid_wait_seconds_bucket[5m])) > 0.1) * on (instance) group_left (machine) (
+            keybraid:machine unless on (node) label_replace(keybraid:slow_site, "node", "$1", "site", "(.*)"))
         for: 5m
         labels: { severity: ticket }
         annotations:

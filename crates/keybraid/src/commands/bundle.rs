@@ -1,9 +1,9 @@
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use keybraid_cluster::{Deployment, Options, Placement};
+use keybraid_cluster::{Deployment, Options, Placement, kubernetes};
 use keybraid_model::Node;
 
 use super::setup::Setup;
@@ -38,6 +38,12 @@ pub struct Args {
     /// Where metrics and health checks listen. They ask for no certificate
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into(), value_name = "IP")]
     monitor_ip: IpAddr,
+
+    /// Make a pod of each machine that has no `host`, and write manifests for `kubectl apply --server-side -k DIR`.
+    /// Metrics then listen on every address [default: default]
+    #[arg(long, value_name = "NAMESPACE", num_args = 0..=1, default_missing_value = "default")]
+    #[arg(conflicts_with_all = ["hosts", "regions", "monitor_ip"])]
+    kubernetes: Option<String>,
 }
 
 #[derive(Clone)]
@@ -54,8 +60,14 @@ fn parse_region(text: &str) -> Result<Region> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { setup, hosts, regions, link_hosts, base_port, monitor_ip } = args;
+    let Args { setup, hosts, regions, mut link_hosts, base_port, mut monitor_ip, kubernetes } = args;
     let (mut network, options) = setup.load()?;
+    if let Some(namespace) = &kubernetes {
+        kubernetes::check_room_for_manifests(&setup.dir)?;
+        let simulator = kubernetes::place_in_pods(&mut network, namespace)?;
+        link_hosts.extend(link_hosts.is_empty().then_some(simulator));
+        monitor_ip = Ipv6Addr::UNSPECIFIED.into();
+    }
     if regions.is_empty() {
         spread(network.nodes.iter_mut().collect(), &hosts)?;
     } else {
@@ -76,6 +88,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         network.nodes.len(),
         list.display()
     );
+    if kubernetes.is_some() {
+        let pods =
+            kubernetes::write_manifests(deployment.layout().root()).context(keybraid_cluster::Begun)?;
+        let apply = format!("kubectl apply --server-side -k {}", setup.dir.display());
+        println!(
+            "Wrote manifests for {pods} pods. Run `{apply}` now, and after each renewal or new machine."
+        );
+    }
     println!("The rest of {} holds private keys, and stays with the operator.", setup.dir.display());
     network.exposure().and_then(|it| it.warning_of_hosts()).into_iter().for_each(|line| println!("{line}"));
     super::certificates::mention_requests(&deployment);

@@ -5,18 +5,20 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use keybraid_cluster::{Layout, Operator};
 use keybraid_config::admin_api::StatusReport;
 use keybraid_config::{Application, NetworkMap};
 use keybraid_core::MachineId;
-use keybraid_dashboard::{Dashboard, Source};
+use keybraid_dashboard::{Dashboard, Source, Upgrade};
 use keybraid_history::{Answer, Span};
 use keybraid_model::LinkFault;
 
 const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+const MAX_NODES_PLANNED: usize = 300;
+const MEASURED_FOR: Duration = Duration::from_secs(8);
 
 /// Serve a live map of a running network, until interrupted
 #[derive(clap::Args)]
@@ -91,6 +93,12 @@ impl LiveNetwork {
         Ok(Self(Opened::new(dir)?.into()))
     }
 
+    /// Spares reading them all, which takes seconds in a large network.
+    pub fn without_applications(dir: &Path) -> Result<Self> {
+        let (edited, operator) = (last_changes(&Layout::new(dir)?), Operator::open(dir)?.into());
+        Ok(Self(Opened { edited, operator, applications: None }.into()))
+    }
+
     pub fn operator(&self) -> Arc<Operator> {
         self.0.lock().expect("no holder panics").operator.clone()
     }
@@ -119,6 +127,16 @@ impl Source for LiveNetwork {
 
     async fn history(&self, machine: MachineId, period: Span) -> Result<Answer> {
         super::report::ask(&self.operator(), machine, period).await
+    }
+
+    async fn best_upgrade(&self) -> Result<Option<Upgrade>> {
+        let operator = self.operator();
+        // The plan of a larger network takes minutes, so it is left to the command.
+        if operator.map.nodes.len() > MAX_NODES_PLANNED {
+            return Ok(None);
+        }
+        let scenario = keybraid_cluster::measure(&operator, MEASURED_FOR).await?.scenario;
+        Ok(tokio::task::spawn_blocking(move || super::plan::best_upgrade(&scenario)).await?)
     }
 
     fn is_simulated(&self) -> bool {

@@ -84,6 +84,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::from(u8::from(!is_whole)))
 }
 
+/// The first that the plan names, if the links supply less than is asked for.
+pub(super) fn best_upgrade(scenario: &Scenario) -> Option<keybraid_dashboard::Upgrade> {
+    let plan =
+        Plan::new(scenario, Options { reserve_s: Limits::default().reserve_s as f64, all_phases: false });
+    let phase = plan.phases.first().filter(|phase| phase.supply < 1.0)?;
+    let best = phase.study.as_ref()?.upgrades.first()?;
+    let (link, supply) = (best.link.map(Into::into), [phase.supply, best.supply]);
+    Some(keybraid_dashboard::Upgrade { link, add_kbps: best.add_kbps, supply })
+}
+
 /// What a network knows, and its scenario does not.
 struct Running {
     exposure: Option<Exposure>,

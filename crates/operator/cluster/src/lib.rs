@@ -17,6 +17,7 @@ mod entry;
 mod files;
 mod host;
 mod inventory;
+pub mod kubernetes;
 mod layout;
 mod load_kit;
 mod lookup;

@@ -127,7 +127,12 @@ impl Transaction {
             let _ = fs::remove_dir_all(&scratch);
             return Err(cause.context("nothing was changed"));
         }
-        finish(root).context(Unfinished)
+        finish(root).context(Unfinished)?;
+        // An enrolment by itself changes no manifest, and must stay cheap.
+        if !self.steps.values().any(|step| matches!(step, Step::Append(..))) {
+            crate::kubernetes::follow_change(root);
+        }
+        Ok(())
     }
 
     fn prepare(&self, root: &Path, scratch: &Path) -> Result<()> {

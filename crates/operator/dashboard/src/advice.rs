@@ -83,7 +83,7 @@ fn command(pattern: &str, dir: &str, names: &[&str]) -> String {
     format!("keybraid {}", Vec::from_iter(pattern.split(' ').map(fill)).join(" "))
 }
 
-fn quoted(text: &str) -> String {
+pub(crate) fn quoted(text: &str) -> String {
     shlex::try_quote(text).expect("no name or path holds a NUL").into()
 }
 

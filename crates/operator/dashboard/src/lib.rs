@@ -5,6 +5,8 @@
 mod access;
 mod advice;
 mod cities;
+mod diagnosis;
+mod explain;
 mod far;
 mod forecast;
 mod overview;
@@ -29,15 +31,26 @@ use keybraid_history::{Answer, Span};
 use keybraid_model::LinkFault;
 
 pub use advice::Trouble;
+pub use diagnosis::{Cause, Finding};
+pub use explain::{Explanation, PairSource, explain};
 pub use forecast::Forecast;
 pub use overview::{AlarmView, MachineView, NodeState, NodeView, Overview, Totals, Waits};
 pub use routes::Route;
 pub use server::Dashboard;
 pub use supply::{LinkView, Trend};
-pub use table::{printable, status_table, word};
+pub use table::{checks_table, printable, status_table, word};
 pub use timeline::gather;
 pub use wants::{GoingWithout, Place, Want};
 pub use watcher::Watcher;
+
+/// The link whose doubling would add most.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Upgrade {
+    pub link: [String; 2],
+    pub add_kbps: f64,
+    /// The share of the demand that the links carry now, and would then.
+    pub supply: [f64; 2],
+}
 
 /// The network being watched.
 pub trait Source: Send + Sync + 'static {
@@ -53,6 +66,9 @@ pub trait Source: Send + Sync + 'static {
     fn status(&self, machine: MachineId) -> impl Future<Output = Result<StatusReport>> + Send;
 
     fn history(&self, machine: MachineId, period: Span) -> impl Future<Output = Result<Answer>> + Send;
+
+    /// The first that `keybraid plan --dir` names, if the links supply less than is asked for. It takes a while.
+    fn best_upgrade(&self) -> impl Future<Output = Result<Option<Upgrade>>> + Send;
 
     /// Whether any of the links are simulated, and so can be given faults.
     fn is_simulated(&self) -> bool;

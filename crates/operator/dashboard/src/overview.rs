@@ -6,15 +6,19 @@ use anyhow::{Context, Result};
 use keybraid_config::admin_api::{RefusedPairs, StatusReport};
 use keybraid_config::{MapLink, MapNode, NetworkMap};
 use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, NodeId, Refusal, Role};
-use keybraid_history::timings::{Counts, Histogram, quantile_ms};
+use keybraid_history::timings::{Check, Counts, Histogram, quantile_ms};
+use keybraid_model::first_few;
 use serde::Serialize;
 
 use crate::advice::{self, Trouble};
 use crate::cities::Cities;
+use crate::diagnosis::{Finding, Measured, Site};
 use crate::far::FarPairs;
 use crate::readings::{Readings, Span, kbps};
 use crate::routes::{self, Route};
 use crate::{Forecast, GoingWithout, LinkView, Source, recovered, supply};
+
+const MAX_NAMED: usize = 3;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
@@ -25,6 +29,8 @@ pub struct Overview {
     pub going_without: GoingWithout,
     /// Sentences on what has raised no alarm, but may lead to refusals.
     pub warnings: Vec<String>,
+    /// Why each site is slow that has been in the last ten seconds.
+    pub slow: Vec<Finding>,
     pub forecasts: Vec<Forecast>,
     pub troubles: Vec<Trouble>,
     pub alarms: Vec<AlarmView>,
@@ -115,6 +121,11 @@ pub struct NodeView {
     pub version: Option<String>,
     pub issued_per_s: f64,
     pub refused_per_s: f64,
+    /// Of the calls that it has served in the last ten seconds.
+    pub wait_ms: Option<Waits>,
+    /// `None` if it has given no timings.
+    #[serde(skip)]
+    pub(crate) fitness: Option<Check>,
     pub stock_bytes: u64,
     pub uncollected_keys: u64,
     pub frozen_bytes: u64,
@@ -217,7 +228,14 @@ impl Overview {
         let recovered = recovered::count(&mut nodes, applications.unwrap_or_default(), recoveries);
         let is_vacated = |id: NodeId| nodes.get(id.index()).is_some_and(NodeView::is_vacated);
         routes.retain(|route| !is_vacated(route.from) && !is_vacated(route.to));
-        let mut warnings = Vec::from_iter(forecasts.iter().filter_map(Forecast::warning));
+        let mut slow = time_sites(map, readings, &mut nodes);
+        // A site that is short of key waits for it too, which is no second trouble.
+        let short = refused.groups.iter().filter(|it| it.reason == Refusal::Shortage);
+        let short = BTreeSet::from_iter(short.map(|it| name(it.nodes[0])));
+        slow.retain(|it| it.cause.is_of_a_part() || !short.contains(&it.site));
+        let mut warnings = Vec::from_iter(slow_warning(&slow));
+        warnings.extend(forecasts.iter().filter_map(Forecast::warning));
+        warnings.extend(stale_bundles(readings));
         warnings.extend(supply::discards(&links));
         warnings.extend(far.warning());
         warnings.extend(readings.iter().filter_map(Readings::latest).flat_map(gateway_warnings));
@@ -238,6 +256,7 @@ impl Overview {
             going_without: GoingWithout::new(&nodes, &refused),
             troubles: advice::troubles(&nodes, &alarms, &source.directory()),
             warnings,
+            slow,
             forecasts,
             full_quotas,
             refused,
@@ -257,6 +276,41 @@ impl Overview {
     pub fn is_healthy(&self) -> bool {
         self.troubles.is_empty() && self.going_without.wants.is_empty()
     }
+}
+
+/// Gives each node its waits, and returns why those that are slow are.
+fn time_sites(map: &NetworkMap, readings: &[Readings], nodes: &mut [NodeView]) -> Vec<Finding> {
+    let reports = readings.iter().filter_map(Readings::latest);
+    let all = Measured::from_iter(reports.filter_map(|it| Some((&*it.name, it.timings.as_ref()?))));
+    let mut slow = Vec::new();
+    for (node, view) in map.nodes.iter().zip(nodes) {
+        let site = Site::new(&node.name, node.sides().map(|side| node.machine_name(side)), &all);
+        let mut served = site.served(false);
+        served += &site.served(true);
+        view.wait_ms = Waits::of(&served.counts);
+        view.fitness = (!site.machines.is_empty()).then(|| site.fitness());
+        slow.extend(site.diagnose());
+    }
+    slow
+}
+
+fn slow_warning(slow: &[Finding]) -> Option<String> {
+    let mut sites = Vec::from_iter(slow.iter().map(|it| it.site.clone()));
+    sites.dedup();
+    Some(match &sites[..] {
+        [] => return None,
+        [site] => format!("{site} is slow: {}", slow[0].summary()),
+        _ => format!("{} are slow", first_few(&sites, MAX_NAMED)),
+    })
+}
+
+fn stale_bundles(readings: &[Readings]) -> Option<String> {
+    let stale = readings.iter().filter_map(Readings::latest).filter(|it| it.has_stale_bundle);
+    let names = Some(Vec::from_iter(stale.map(|it| it.name.clone()))).filter(|all| !all.is_empty())?;
+    Some(format!(
+        "The read-only bundle of {} has an earlier certificate, which a new disk would go back to: install or apply it again",
+        first_few(&names, MAX_NAMED)
+    ))
 }
 
 fn gateway_warnings(report: &keybraid_config::admin_api::StatusReport) -> impl Iterator<Item = String> {
@@ -329,6 +383,8 @@ impl NodeView {
             version: readings.latest().map(|report| report.version.clone()),
             issued_per_s: rate(|report| report.status.counters.keys_issued),
             refused_per_s: rate(|report| report.status.counters.refusals.values().sum()),
+            wait_ms: None,
+            fitness: None,
             stock_bytes: stocks.map(|stock| stock.reserve_bytes + stock.working_bytes).sum(),
             frozen_bytes: status.map_or(0, |status| status.frozen_bytes),
             silent_witnesses: status.map_or(Vec::new(), |status| status.silent_witnesses.clone()),
@@ -377,7 +433,11 @@ impl Waits {
                 *count += of(new).counts[bucket].saturating_sub(of(old).counts[bucket]);
             }
         }
-        let quantile = |share| quantile_ms(&counts, share);
+        Self::of(&counts)
+    }
+
+    fn of(counts: &Counts) -> Option<Self> {
+        let quantile = |share| quantile_ms(counts, share);
         Some(Self { p50: quantile(0.5)?, p99: quantile(0.99)?, p999: quantile(0.999)? })
     }
 }

@@ -77,6 +77,7 @@ impl Dashboard {
             .route("/api/overview", get(overview::<S>))
             .route("/api/samples", get(samples::<S>))
             .route("/api/timeline", get(timeline::<S>))
+            .route("/api/upgrade", get(upgrade::<S>))
             .route("/api/routes", get(routes::<S>))
             .route("/api/applications", get(applications::<S>))
             .route("/api/fault", post(fault::<S>))
@@ -142,6 +143,10 @@ struct Past {
 async fn timeline<S: Source>(City(watcher): City<S>, Query(past): Query<Past>) -> Reply<Response> {
     let report = watcher.report(past.hours).await.map_err(failed)?;
     Ok(Json(Timeline::new(&report, &past.name)).into_response())
+}
+
+async fn upgrade<S: Source>(State(watchers): State<Arc<Watchers<S>>>) -> Reply<Json<Option<crate::Upgrade>>> {
+    watchers.whole.best_upgrade().await.map(Json).map_err(failed)
 }
 
 async fn routes<S: Source>(City(watcher): City<S>, Query(filter): Query<RouteFilter>) -> Reply<Json<Routes>> {

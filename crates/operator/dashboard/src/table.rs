@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
+use keybraid_history::timings::{Check, Verdict};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
-use crate::{GoingWithout, NodeState, Overview, Trouble, Waits, Want};
+use crate::{Finding, GoingWithout, NodeState, Overview, Trouble, Waits, Want};
 
 const MAX_ADVICE: usize = 3;
 /// With more nodes, only those that need attention are listed, and each table is cut to so many lines.
@@ -33,6 +34,30 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
     out.flush()
 }
 
+/// What `doctor` has found. Of a large network, only the worst.
+pub fn checks_table(checks: &[Check], out: impl Write) -> io::Result<()> {
+    let (mut out, mut shown) = (TabWriter::new(out), Vec::from_iter(checks));
+    if checks.len() > MAX_NODES_LISTED {
+        shown.sort_by_key(|check| std::cmp::Reverse(check.verdict));
+        shown.truncate(MAX_LINES);
+    }
+    for Check { verdict, name, found, step } in &shown {
+        let verdict = if *verdict == Verdict::Risk { "RISK".into() } else { word(verdict) };
+        writeln!(out, "{verdict}\t{}\t{}", printable(name), printable(found))?;
+        if !step.is_empty() {
+            writeln!(out, "\t\t{}", printable(step))?;
+        }
+    }
+    if let more @ 1.. = checks.len() - shown.len() {
+        writeln!(out, "and {more} more, which --json lists")?;
+    }
+    match checks.iter().filter(|check| check.verdict == Verdict::Risk).count() {
+        0 => writeln!(out, "\nFit to serve.")?,
+        risks => writeln!(out, "\nThe 200 ms is at risk, by {}.", crate::wants::count(risks, "check"))?,
+    }
+    out.flush()
+}
+
 /// A blank line comes between them.
 fn tables(overview: &Overview, all_nodes: bool, all_links: bool, mut out: impl Write) -> io::Result<()> {
     summary(overview, &mut out)?;
@@ -43,14 +68,19 @@ fn tables(overview: &Overview, all_nodes: bool, all_links: bool, mut out: impl W
         .filter(|node| all_nodes || node.state != NodeState::Ready || node.refused_per_s > 0.0);
     for (index, node) in nodes.filter(|node| node.state != NodeState::Retired).enumerate() {
         if index == 0 {
-            writeln!(out, "\nNODE\tSTATE\tKEYS/S\tREFUSED/S\tSTOCK KB\tUNCOLLECTED\tVERSION")?;
+            writeln!(out, "\nNODE\tSTATE\tKEYS/S\tREFUSED/S\tP99 MS\tSTOCK KB\tUNCOLLECTED\tVERSION")?;
         }
         write!(out, "{}\t{}\t", printable(&node.name), word(node.state))?;
         let note = printable(node.error.as_ref().or(node.version.as_ref()).map_or("", String::as_str));
         let (issued, refused, stock) = (node.issued_per_s, node.refused_per_s, kilobytes(node.stock_bytes));
+        let wait = node.wait_ms.map_or("-".into(), |it| format!("{:.1}", it.p99));
         match node.state {
-            NodeState::Unreachable => writeln!(out, "-\t-\t-\t-\t{note}")?,
-            _ => writeln!(out, "{issued:.1}\t{refused:.1}\t{stock:.1}\t{}\t{note}", node.uncollected_keys)?,
+            NodeState::Unreachable => writeln!(out, "-\t-\t-\t-\t-\t{note}")?,
+            _ => writeln!(
+                out,
+                "{issued:.1}\t{refused:.1}\t{wait}\t{stock:.1}\t{}\t{note}",
+                node.uncollected_keys
+            )?,
         }
     }
 
@@ -85,6 +115,13 @@ fn tables(overview: &Overview, all_nodes: bool, all_links: bool, mut out: impl W
     }
 
     going_without(&overview.going_without, &mut out)?;
+
+    if !overview.slow.is_empty() {
+        writeln!(out, "\nSLOW SITE\tWHY")?;
+    }
+    for Finding { site, what, step, .. } in &overview.slow {
+        writeln!(out, "{}\t{}\n\t{}", printable(site), printable(what), printable(step))?;
+    }
 
     let heading = match overview.alarms.is_empty() {
         false => "ALARM\tABOUT\tRAISED BY",

@@ -155,7 +155,7 @@ fn first_named(group: &RefusedGroup) -> String {
     group.named.first().map_or(String::new(), |pair| pair.join(" → "))
 }
 
-fn count(number: usize, noun: &str) -> String {
+pub(crate) fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 

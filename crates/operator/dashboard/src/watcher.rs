@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cities::Cities;
 use crate::far::FarPairs;
 use crate::readings::Readings;
-use crate::{Overview, Source, Totals, gather};
+use crate::{Overview, Source, Totals, Upgrade, gather};
 
 /// However many people watch, nodes are asked no more often than this.
 const MIN_INTERVAL: Duration = Duration::from_millis(800);
@@ -29,6 +29,8 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const CHARTED: Duration = Duration::from_secs(120);
 /// Each machine adds up every hour that is asked for, so it is as long again for each 50.
 const MIN_HISTORY_INTERVAL: Duration = Duration::from_secs(4);
+/// It takes a measurement of the whole network, and a plan.
+const MIN_UPGRADE_INTERVAL: Duration = Duration::from_secs(20);
 
 pub struct Watcher<S> {
     pub(crate) source: Arc<S>,
@@ -38,6 +40,7 @@ pub struct Watcher<S> {
     setting_fault: Mutex<()>,
     /// With the number of hours that it covers.
     report: Mutex<Option<(Instant, u16, Arc<Report>)>>,
+    upgrade: Mutex<Option<(Instant, Option<Upgrade>)>>,
 }
 
 #[derive(Default)]
@@ -59,8 +62,8 @@ impl<S: Source> Watcher<S> {
     }
 
     pub(crate) fn around(source: Arc<S>, around: Option<NodeId>) -> Self {
-        let (state, setting_fault, report) = Default::default();
-        Self { source, around, state, setting_fault, report }
+        let (state, setting_fault, report, upgrade) = Default::default();
+        Self { source, around, state, setting_fault, report, upgrade }
     }
 
     fn map(&self) -> Result<(NetworkMap, Cities)> {
@@ -131,6 +134,15 @@ impl<S: Source> Watcher<S> {
             report.missing.extend(far.missing);
         }
         Ok(latest.insert((Instant::now(), hours, report.into())).2.clone())
+    }
+
+    pub(crate) async fn best_upgrade(&self) -> Result<Option<Upgrade>> {
+        let mut latest = self.upgrade.lock().await;
+        if latest.as_ref().is_none_or(|(at, _)| at.elapsed() > MIN_UPGRADE_INTERVAL) {
+            let found = self.source.best_upgrade().await?;
+            *latest = Some((Instant::now(), found));
+        }
+        Ok(latest.as_ref().and_then(|(_, found)| found.clone()))
     }
 
     /// The refusals of this city's pairs, at the nodes of other cities that now have such a pair.

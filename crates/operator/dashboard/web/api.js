@@ -32,6 +32,9 @@ export const overview = async () => (await call("overview")).json();
 /** Each with its age. @returns {Promise<[number, Totals][]>} */
 export const samples = async () => (await call("samples")).json();
 
+/** @returns {Promise<Upgrade | null>} */
+export const upgrade = async () => (await call("upgrade")).json();
+
 /** @param {string} hours @param {string} name @returns {Promise<Timeline>} */
 export const timeline = async (hours, name) =>
   (await call(`timeline?${new URLSearchParams({ hours, name })}`)).json();

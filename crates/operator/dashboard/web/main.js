@@ -12,7 +12,7 @@ import { NetworkMap } from "./map.js";
 import { enableSearch } from "./search.js";
 import { showPair, showSelection } from "./selection.js";
 import { refreshTimeline } from "./timeline.js";
-import { showAlarms, showDraining, showUnserved } from "./troubles.js";
+import { showAlarms, showDraining, showSlow, showUnserved } from "./troubles.js";
 
 const REFRESH_MS = 1000;
 const TIMELINE_MS = 5000;
@@ -28,6 +28,8 @@ let choice = { subject: [] };
 let followed;
 /** The key of the cause whose details show. @type {string | undefined} */
 let opened;
+/** @type {Upgrade | null} */
+let upgrade = null;
 let noticeTimer = 0;
 /** Counts renders, so that a slow one cannot overwrite a later one. */
 let renders = 0;
@@ -106,7 +108,8 @@ async function render() {
   showCities(overview);
   showUnserved(overview, followed ?? null, actions);
   showAlarms(overview, gathered, opened, actions);
-  showDraining(overview, actions);
+  showSlow(overview, actions);
+  showDraining(overview, upgrade, actions);
   showForecasts(overview, actions);
   const application =
     chosen && (found?.first.find(({ name }) => name === chosen.name) ?? { ...chosen, node: "" });
@@ -146,6 +149,14 @@ async function refresh() {
   await render();
 }
 
+/** A plan is dear, so it is asked for only while key is short or soon will be. */
+async function refreshUpgrade() {
+  const isShort =
+    overview?.forecasts.some(({ lasts_s }) => lasts_s !== null) ||
+    overview?.links.some(({ trend }) => trend === "short");
+  upgrade = isShort ? await api.upgrade().catch(() => null) : null;
+}
+
 enableSearch(() => overview, actions);
 document.addEventListener("keydown", ({ key }) => {
   if (key !== "Escape") return;
@@ -163,3 +174,4 @@ async function repeat(step, pause) {
 
 repeat(refresh, REFRESH_MS);
 repeat(refreshTimeline, TIMELINE_MS);
+repeat(refreshUpgrade, TIMELINE_MS);

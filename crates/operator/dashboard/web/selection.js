@@ -133,6 +133,8 @@ function nodeDetails(node, app) {
       : figures([
           ["Issued", `${format.number(node.issued_per_s)}/s`],
           ["Refused", `${format.number(node.refused_per_s)}/s`, node.refused_per_s ? "bad" : ""],
+          ["Median wait", node.wait_ms ? `${format.number(node.wait_ms.p50)} ms` : "–"],
+          ["99% within", node.wait_ms ? `${format.number(node.wait_ms.p99)} ms` : "–"],
           ["Uncollected", node.uncollected_keys.toLocaleString("en")],
           ["Applications", node.applications?.toLocaleString("en") ?? "–"],
           ["Stock", format.bytes(node.stock_bytes)],

@@ -57,7 +57,12 @@ function draw({ since, until, missing, hours, episodes, events }) {
   const others = events[1].map((it) =>
     it.kind === "role"
       ? row(it.node, "became active", { from: it.from, until: it.from }, "blue")
-      : row(it.node, `${it.kind} ${it.detail}`, it, it.kind === "down" ? "bad" : "warn"),
+      : row(
+          it.node,
+          `${it.kind === "takeover" ? "took over:" : it.kind} ${it.detail}`,
+          it,
+          it.kind === "down" ? "bad" : "warn",
+        ),
   );
   const most = Math.max(1, ...hours.map(({ keys }) => keys));
   const bars = hours.map(({ from, keys, refused }) => {

@@ -21,6 +21,23 @@ export function showUnserved({ going_without: { count, wants } }, followed, acti
   show(byId("unserved"), [heading("Going without", count), list("all", rows, "Nobody.")]);
 }
 
+/** @param {Overview} overview @param {Actions} actions */
+export function showSlow({ slow }, actions) {
+  const rows = slow.slice(0, MAX_ROWS).map(({ site, cause, at, what, step }, index) => {
+    const row = button(() => actions.reveal([site]), "", span(site), span(cause, "warn"));
+    row.title = `${what} ${step}`;
+    return keyed(
+      [site, cause, at],
+      html("div", "cause", row, html("p", "advice", what), ...(index ? [] : [hint(step)])),
+    );
+  });
+  byId("slow").hidden = !slow.length;
+  show(byId("slow"), [
+    heading("Slow sites", String(new Set(slow.map(({ site }) => site)).size)),
+    list("all", rows, ""),
+  ]);
+}
+
 /** @param {Overview} overview @param {Cause[]} causes @param {string | undefined} opened @param {Actions} actions */
 export function showAlarms(overview, causes, opened, actions) {
   const rows = causes.map((cause) => {
@@ -78,13 +95,15 @@ function facts(overview, kind) {
   }
 }
 
-/** @param {Overview} overview @param {Actions} actions */
-export function showDraining({ links, refused }, actions) {
+/** @param {Overview} overview @param {Upgrade | null} upgrade @param {Actions} actions */
+export function showDraining({ links, refused }, upgrade, actions) {
   const draining = links.filter(({ trend }) => trend);
   const dry = draining.filter(({ trend }) => trend === "dry").length;
   const rank = (/** @type {LinkView} */ link) => link.dry_in_s ?? Number.MAX_VALUE;
   // A failed link comes first, since many pools of a busy network are always near empty.
-  draining.sort((a, b) => Number(format.isBroken(b)) - Number(format.isBroken(a)) || rank(a) - rank(b));
+  const first = (/** @type {LinkView} */ link) =>
+    2 * Number(format.isBroken(link)) + Number(link.ends.every((end) => upgrade?.link.includes(end)));
+  draining.sort((a, b) => first(b) - first(a) || rank(a) - rank(b));
   const rows = draining.slice(0, MAX_ROWS).map((link) => {
     const gauge = link.dry_in_s ? [bar(link.dry_in_s / 300, format.urgency(link.dry_in_s))] : [];
     const left = span(format.dryIn(link), link.trend === "draining" ? "" : "bad");
@@ -96,6 +115,13 @@ export function showDraining({ links, refused }, actions) {
   const isShort = refused.groups.some(({ reason }) => reason === "shortage");
   show(byId("draining"), [
     heading("Time until dry", dry ? `${draining.length}, ${dry} dry` : String(draining.length)),
+    ...(upgrade && draining.length ? [hint(advise(upgrade))] : []),
     list("all", rows, isShort ? "Which links are short is unknown." : "No pool is draining."),
   ]);
+}
+
+/** @param {Upgrade} upgrade */
+function advise({ link, add_kbps, supply }) {
+  const [now, then] = supply.map((share) => Math.floor(100 * share));
+  return `Upgrade ${format.subject(link)} first: ${format.kbps(add_kbps)} more takes supply from ${now}% of demand to ${then}%.`;
 }

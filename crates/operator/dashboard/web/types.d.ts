@@ -29,6 +29,7 @@ interface NodeView {
   error: string | null;
   issued_per_s: number;
   refused_per_s: number;
+  wait_ms: Waits | null;
   stock_bytes: number;
   uncollected_keys: number;
   applications: number | null;
@@ -118,6 +119,7 @@ interface Overview {
   totals: Totals;
   going_without: { headline: string[]; count: string; wants: Want[] };
   warnings: string[];
+  slow: { site: string; cause: string; at: string[]; what: string; step: string }[];
   forecasts: Forecast[];
   troubles: Trouble[];
   refused: { pairs: number; groups: RefusedGroup[] };
@@ -125,6 +127,12 @@ interface Overview {
   full_quotas: { master: string; slave: string; uncollected_keys: number }[];
   nodes: NodeView[];
   links: LinkView[];
+}
+
+interface Upgrade {
+  link: [string, string];
+  add_kbps: number;
+  supply: [now: number, then: number];
 }
 
 interface Route {

@@ -107,6 +107,8 @@ impl Report {
                 group: Group { name: name.clone(), used },
                 down_s: down.map(|down| down.iter().map(|span| span.length()).sum::<Millis>() as f64 / 1e3),
                 record_begins: sites.get(name).and_then(|site| site.begins).map(Time),
+                enc_keys: sites.get(name).and_then(|site| site.waits(false)),
+                dec_keys: sites.get(name).and_then(|site| site.waits(true)),
             }
         };
         let groups = |sums: BTreeMap<Name, Sum>| {

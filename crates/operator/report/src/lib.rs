@@ -94,6 +94,18 @@ pub struct SiteUse {
     pub down_s: Option<f64>,
     /// A node that was added later, or has lost its disks, is judged only from here.
     pub record_begins: Option<Time>,
+    /// `None` if it has served no such call, or none since release 0.4.0.
+    pub enc_keys: Option<Waits>,
+    pub dec_keys: Option<Waits>,
+}
+
+/// How long served calls spent in a site's machines. The times are estimates from a histogram, and 500 stands for any more.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Waits {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub over_200_ms: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -118,7 +130,7 @@ pub struct Event {
     pub until: Time,
     /// A node or one of its machines.
     pub node: Name,
-    /// `down`, `stopped`, `role`, `alarm` or `discarded`.
+    /// `down`, `stopped`, `role`, `takeover`, `alarm` or `discarded`.
     pub kind: &'static str,
     pub detail: String,
 }

@@ -16,6 +16,11 @@ pub fn heading(name: &str) -> String {
         "available_percent" => "available, %",
         "down_s" => "seconds down",
         "record_begins" => "record begins",
+        "waits" => "how long calls took",
+        "p50_ms" => "median, ms",
+        "p99_ms" => "99% within, ms",
+        "p999_ms" => "99.9% within, ms",
+        "over_200_ms" => "calls over 200 ms",
         other => other,
     };
     words[..1].to_uppercase() + &words[1..]

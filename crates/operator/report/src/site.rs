@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keybraid_history::timings::{BOUNDS_MS, Counts, add_counts, quantile_ms};
 use keybraid_history::{
-    Answer, Condition, LONGEST_SILENCE, Millis, NO_COVER, Name, Run, SAMPLE_EVERY, Sheet, Span, Totals,
+    Answer, Condition, LONGEST_SILENCE, Millis, NO_COVER, Name, RAN_LATE, Run, SAMPLE_EVERY, SLOW_SYNC,
+    Sheet, Span, Totals,
 };
 
 use crate::time::{gaps, joined, within};
-use crate::{Event, Time};
+use crate::{Event, Time, Waits};
 
 #[derive(Default)]
 pub struct Site {
@@ -41,6 +43,31 @@ impl Site {
 
     pub fn hours(&self) -> impl Iterator<Item = &(u32, Totals)> {
         self.runs.values().flat_map(|run| &run.hours)
+    }
+
+    pub fn waits(&self, is_slave: bool) -> Option<Waits> {
+        let mut counts = Counts::default();
+        self.sheets().for_each(|sheet| add_counts(&mut counts, &sheet.waits[usize::from(is_slave)]));
+        let [p50_ms, p99_ms, p999_ms] = [0.5, 0.99, 0.999].map(|share| quantile_ms(&counts, share));
+        let over_200_ms = counts[BOUNDS_MS.partition_point(|bound| *bound <= 200.0)..].iter().sum();
+        Some(Waits { p50_ms: p50_ms?, p99_ms: p99_ms?, p999_ms: p999_ms?, over_200_ms })
+    }
+
+    /// Why this machine became the active one then, if its partner's record shows it.
+    fn reason_for_takeover(&self, machine: &Name, at: Millis) -> Option<String> {
+        let held = |wanted: &dyn Fn(&Condition) -> bool| {
+            let mut others = self.sheets().filter(|sheet| sheet.machine != *machine);
+            let is_then = |(condition, span): &(Condition, Span)| {
+                wanted(condition) && span.touches(Span::at(at), LONGEST_SILENCE)
+            };
+            others.find(|sheet| sheet.conditions.iter().any(is_then)).map(|sheet| &sheet.machine)
+        };
+        held(&is_active)?;
+        let late =
+            held(&|it| is_kind(it, RAN_LATE)).map(|other| format!("{other} was paused, or short of CPU"));
+        late.or_else(|| {
+            held(&|it| is_kind(it, SLOW_SYNC)).map(|other| format!("the disk at {other} was slow"))
+        })
     }
 
     /// In all the hours that were asked for.
@@ -122,6 +149,7 @@ impl Site {
         for ((machine, condition), spans) in held {
             let (kind, detail) = match condition {
                 Condition::Serving | Condition::Scarce { .. } => continue,
+                _ if is_kind(condition, RAN_LATE) || is_kind(condition, SLOW_SYNC) => continue,
                 Condition::Role(role) => ("role", role.to_string()),
                 Condition::Alarm { kind, about } => ("alarm", format!("{kind}: {}", about.join(" to "))),
                 Condition::Discarded { peer, bytes } => {
@@ -131,12 +159,25 @@ impl Site {
             // Every start and hand-over is without cover for a moment.
             let is_news = |span: &Span| !is_no_cover(condition) || span.length() >= LONGEST_SILENCE;
             let spans = joined(spans, 0).into_iter().filter(is_news);
-            events.extend(spans.map(|span| event(span, machine, kind, detail.clone())));
+            for span in spans {
+                events.push(event(span, machine, kind, detail.clone()));
+                let is_takeover = is_active(condition) && span.from > period.from;
+                let reason = is_takeover.then(|| self.reason_for_takeover(machine, span.from)).flatten();
+                events.extend(reason.map(|why| event(Span::at(span.from), machine, "takeover", why)));
+            }
         }
         events
     }
 }
 
 fn is_no_cover(condition: &Condition) -> bool {
-    matches!(condition, Condition::Alarm { kind, .. } if kind == NO_COVER)
+    is_kind(condition, NO_COVER)
+}
+
+fn is_kind(condition: &Condition, wanted: &str) -> bool {
+    matches!(condition, Condition::Alarm { kind, .. } if kind == wanted)
+}
+
+fn is_active(condition: &Condition) -> bool {
+    matches!(condition, Condition::Role(role) if role == "active")
 }

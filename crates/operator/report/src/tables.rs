@@ -1,8 +1,8 @@
 //! A report as tables, which text, CSV and HTML share.
 
-use crate::{Group, Report, Use, word};
+use crate::{Group, Report, Use, Waits, word};
 
-pub const TABLES: [&str; 6] = ["classes", "sites", "applications", "pairs", "episodes", "events"];
+pub const TABLES: [&str; 7] = ["classes", "sites", "waits", "applications", "pairs", "episodes", "events"];
 const USE: [&str; 5] = ["keys", "bits", "collected", "refused", "available_percent"];
 
 pub struct Table {
@@ -31,12 +31,21 @@ fn with_unseen(row: Vec<String>, used: Use) -> Vec<String> {
 }
 
 impl Report {
-    pub(crate) fn tables(&self) -> [Table; 6] {
+    pub(crate) fn tables(&self) -> [Table; 7] {
         let sites = self.sites.iter().map(|it| {
-            with_unseen(
-                [group(&it.group), vec![or_unknown(it.down_s), or_unknown(it.record_begins)]].concat(),
-                it.group.used,
-            )
+            let times = vec![or_unknown(it.down_s), or_unknown(it.record_begins)];
+            with_unseen([group(&it.group), times].concat(), it.group.used)
+        });
+        let waits = self.sites.iter().flat_map(|site| {
+            let served = [("enc_keys", site.enc_keys), ("dec_keys", site.dec_keys)].into_iter();
+            served.filter_map(|(call, waits)| {
+                let Waits { p50_ms, p99_ms, p999_ms, over_200_ms } = waits?;
+                let times = [p50_ms, p99_ms, p999_ms].map(|ms| format!("{ms:.1}"));
+                Some(
+                    [&[site.group.name.to_string(), call.into()], &times[..], &[over_200_ms.to_string()]]
+                        .concat(),
+                )
+            })
         });
         let pairs = self.pairs.iter().map(|it| {
             with_unseen([vec![it.master.to_string(), it.slave.to_string()], cells(it.used)].concat(), it.used)
@@ -65,14 +74,15 @@ impl Report {
         [
             table(0, &[&["class"], &USE, &["unseen"]], groups(&self.classes)),
             table(1, &[&["site"], &USE, &["down_s", "record_begins", "unseen"]], sites.collect()),
-            table(2, &[&["application"], &USE, &["unseen"]], groups(&self.applications)),
-            table(3, &[&["master", "slave"], &USE, &["unseen"]], pairs.collect()),
+            table(2, &[&["site", "call", "p50_ms", "p99_ms", "p999_ms", "over_200_ms"]], waits.collect()),
+            table(3, &[&["application"], &USE, &["unseen"]], groups(&self.applications)),
+            table(4, &[&["master", "slave"], &USE, &["unseen"]], pairs.collect()),
             table(
-                4,
+                5,
                 &[&["from", "until", "master", "slave", "class", "caller", "calls", "reason", "links"]],
                 episodes.collect(),
             ),
-            table(5, &[&["from", "until", "node", "kind", "detail"]], events.collect()),
+            table(6, &[&["from", "until", "node", "kind", "detail"]], events.collect()),
         ]
     }
 }

@@ -181,6 +181,9 @@ pub struct StatusReport {
     /// Of the last ten seconds. `None` from release 0.4.0.
     #[serde(default)]
     pub timings: Option<Timings>,
+    /// Its certificate in force is only in the data folder, since the bundle is read-only.
+    #[serde(default)]
+    pub has_stale_bundle: bool,
     /// The standby and the recorder that its replies wait for.
     #[serde(default)]
     pub backers: Vec<keybraid_core::MachineId>,

@@ -114,6 +114,11 @@ impl Folder {
         self.unwritten.iter().find(|file| self.join(&file.path) == path).map(|file| file.text.as_str())
     }
 
+    /// Its text is in force from the record, and the file itself has another.
+    pub fn is_stale(&self, path: &Path) -> bool {
+        self.recorded(path).is_some_and(|text| digest_of(&self.join(path)) != Some(sha256_hex(text)))
+    }
+
     pub(super) fn bytes(&self, path: &Path) -> io::Result<Vec<u8>> {
         self.recorded(path).map_or_else(|| fs::read(self.join(path)), |text| Ok(text.into()))
     }

@@ -214,6 +214,7 @@ impl Book {
                 sheet.left_out += (entries - sheet.conditions.len()) as u64;
             }
             run.versions += u64::from(head.version);
+            run.sheet.add_waits(&sheet.waits);
             run.sheet.machine = sheet.machine;
             run.sheet.left_out += sheet.left_out;
             run.sheet.refusals.extend(sheet.refusals);

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use keybraid_types::{Priority, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::timings::{Counts, add_counts};
+
 pub type Name = smol_str::SmolStr;
 /// Since 1970, by the machine's clock.
 pub type Millis = u64;
@@ -118,6 +120,10 @@ pub struct Refusals {
 /// The kind of alarm that is recorded from the start of its cause, although it is raised only later.
 pub const NO_COVER: &str = "no-cover";
 
+/// Recorded as kinds of alarm, though none is raised: the machine woke, or its disk synced, late enough to lose its role.
+pub const RAN_LATE: &str = "ran-late";
+pub const SLOW_SYNC: &str = "slow-sync";
+
 /// Something that holds at a machine for a time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -159,9 +165,16 @@ pub struct Sheet {
     /// The times that the clock jumped over, each in the hour that it came to. They never passed, or the machine's host had paused it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub jumps: Vec<Span>,
+    /// Of the masters' and the slaves' calls that it has served.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub waits: [Counts; 2],
 }
 
 impl Sheet {
+    pub fn add_waits(&mut self, more: &[Counts; 2]) {
+        self.waits.iter_mut().zip(more).for_each(|(counts, more)| add_counts(counts, more));
+    }
+
     /// Retries are no demand. So an episode lacks only what its pair would have got at its rate outside episodes, or one
     /// call's worth a second if that is more.
     pub(crate) fn estimate_unmet(&mut self) {
@@ -271,6 +284,7 @@ impl Run {
         self.stays.extend(stays);
         self.versions += versions;
         self.hours.extend(hours);
+        self.sheet.add_waits(&sheet.waits);
         self.sheet.machine = sheet.machine;
         self.sheet.left_out += sheet.left_out;
         self.sheet.refusals.extend(sheet.refusals);

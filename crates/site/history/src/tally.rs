@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use keybraid_types::Refusal;
 
 use crate::sheet::*;
+use crate::timings::Counts;
 
 const MAX_PAIRS: usize = 50_000;
 /// Past this, a pair's latest episode grows in place of a new one. Counts stay exact, and times get coarser.
@@ -240,6 +241,13 @@ impl Tally {
                 self.row(now, &names, || pair);
             }
         }
+    }
+
+    /// Masters' and slaves' calls have been served.
+    pub fn waited(&mut self, now: Millis, waits: &[Counts; 2]) {
+        self.turn_to(now);
+        self.has_news |= *waits != <[Counts; 2]>::default();
+        self.sheet.add_waits(waits);
     }
 
     pub fn leave_out(&mut self, count: u64) {

@@ -78,8 +78,8 @@ impl Meter {
         lock(&self.0.second).round_trips.entry(to).or_default().record(millis(took));
     }
 
-    /// Call about once a second.
-    pub fn end_second(&self, config: &Loaded, report: &StatusReport, unix_ms: Millis) {
+    /// Call about once a second. Returns that second.
+    pub fn end_second(&self, config: &Loaded, report: &StatusReport, unix_ms: Millis) -> Timings {
         let mut past = lock(&self.0.past);
         let Second { mut timings, round_trips, slowest } = std::mem::take(&mut *lock(&self.0.second));
         let (now, cpu) = (Instant::now(), cpu_time());
@@ -104,6 +104,7 @@ impl Meter {
         past.log(now, slowest, &timings);
         past.whole_run.add_figures(&timings);
         past.recent.push(timings);
+        past.recent.latest(1)
     }
 
     pub fn latest(&self) -> Timings {

@@ -143,6 +143,7 @@ impl Ring {
             enc_waits,
             dec_waits: Histogram::default(),
             timings: None,
+            has_stale_bundle: false,
             backers: Vec::new(),
             api_connections: 0,
             issued_bytes: total(100.0),
@@ -207,6 +208,10 @@ impl Source for Ring {
 
     async fn history(&self, _: MachineId, _: keybraid_history::Span) -> Result<keybraid_history::Answer> {
         bail!("it keeps none")
+    }
+
+    async fn best_upgrade(&self) -> Result<Option<keybraid_dashboard::Upgrade>> {
+        Ok(None)
     }
 
     fn is_simulated(&self) -> bool {

@@ -3,8 +3,8 @@
 use serde::Serialize;
 
 const PROMISE_MS: f64 = 200.0;
-/// A rekey is two calls. Each may just miss one commit and wait for the next, and its machine wakes for both.
-const IN_A_REKEY: f64 = 4.0;
+/// A call that has just missed a commit waits for it to end, or on a slow disk this long at most, since commits then overlap.
+const LONGEST_STAGGER_MS: f64 = 25.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -49,7 +49,9 @@ pub struct Budget {
 impl Budget {
     /// A rekey between two such sites, at its unluckiest.
     pub fn rekey_ms(self) -> f64 {
-        IN_A_REKEY * (self.sync.max(self.backing) + self.lateness)
+        let commit = self.sync.max(self.backing);
+        // There are two calls, and a machine wakes for each and for its commit.
+        2.0 * (commit + commit.min(LONGEST_STAGGER_MS) + 2.0 * self.lateness)
     }
 
     pub fn check(self, name: impl Into<String>, step: impl Into<String>) -> Check {

@@ -76,7 +76,9 @@ impl Api {
         self.read_book_into(&mut report.gateway).await;
         let (meter, whole_run) = (&self.engine.meter, self.engine.meter.whole_run());
         let (enc_waits, dec_waits) = (whole_run.enc_keys.served, whole_run.dec_keys.served);
-        Ok(StatusReport { enc_waits, dec_waits, timings: Some(meter.latest()), ..report })
+        let config = self.config();
+        let has_stale_bundle = config.folder.is_stale(&config.settings.cert);
+        Ok(StatusReport { enc_waits, dec_waits, has_stale_bundle, timings: Some(meter.latest()), ..report })
     }
 
     pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), HttpError> {

@@ -1,5 +1,6 @@
 //! The machine's own disk and processor, timed second by second as a running node times them.
 
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::mpsc;
@@ -52,12 +53,18 @@ pub fn time_syncs(data: &Path) -> Result<Histogram> {
             (tempfile::tempfile_in(folder)?, (0..BLOCKS).map(|it| it * BLOCK.len() as u64).cycle());
         blocks.clone().take(BLOCKS as usize).try_for_each(|at| file.write_all_at(&BLOCK, at))?;
         file.sync_all()?;
-        time(|| {
+        let mut sync = move |file: &File| {
             sleep(BETWEEN_SYNCS);
             let began = Instant::now();
             file.write_all_at(&BLOCK, blocks.next().unwrap_or(0))?;
             file.sync_data()?;
             Ok(began.elapsed())
+        };
+        // A node's syncs overlap, and on some disks each then waits for the other.
+        let (mut beside, file) = (sync.clone(), &file);
+        std::thread::scope(|scope| {
+            std::thread::Builder::new().spawn_scoped(scope, move || time(|| beside(file)))?;
+            time(|| sync(file))
         })
     };
     std::thread::Builder::new().spawn(move || sender.send(test()).is_ok())?;

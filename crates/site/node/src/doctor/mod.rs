@@ -88,6 +88,11 @@ fn certificates(config: &Loaded) -> Check {
             "Check the clock, or install its present bundle.",
         )
         .or(Verdict::Note, !due.is_empty(), "Run `keybraid admin renew`.")
+        .or(
+            Verdict::Note,
+            config.folder.is_stale(&config.settings.cert),
+            "Its read-only bundle has an earlier one. Install it again.",
+        )
 }
 
 fn limits(config: &Loaded) -> Result<Check> {

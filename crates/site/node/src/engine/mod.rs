@@ -230,7 +230,9 @@ impl Engine {
                 return self.finish().await;
             }
 
-            let wake_at = self.machine.wake_at().min(stop_at).min(ask_at).min(now.micros + 60 * SECOND);
+            // Only a timer shows a pause. A partner's heartbeats come before this one, so it costs no waking.
+            let longest_sleep = if self.has_partner() { STALL.as_micros() as Micros } else { 60 * SECOND };
+            let wake_at = self.machine.wake_at().min(stop_at).min(ask_at).min(now.micros + longest_sleep);
             let wake_at = self.started + Duration::from_micros(wake_at);
             if timer.is_elapsed() || wake_at < timer.deadline() || wake_at > timer.deadline() + TIMER_SLACK {
                 // A timer that is only reset to a later time still wakes its thread at the first.

@@ -50,6 +50,7 @@ impl Engine {
             enc_waits: Default::default(),
             dec_waits: Default::default(),
             timings: None,
+            has_stale_bundle: false,
             backers: self.machine.backers(),
             api_connections: 0,
             issued_bytes: self.calls.issued_bytes,

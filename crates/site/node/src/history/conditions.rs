@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use keybraid_config::Loaded;
 use keybraid_config::admin_api::StatusReport;
 use keybraid_core::{Alarm, AlarmSubject, LinkEnds, NodeId};
-use keybraid_history::{Condition, NO_COVER, Name};
+use keybraid_history::timings::Timings;
+use keybraid_history::{Condition, NO_COVER, Name, RAN_LATE, SLOW_SYNC};
 
 use crate::metrics::word;
 
@@ -82,6 +83,15 @@ pub(super) fn conditions(config: &Loaded, report: &StatusReport, recent: &[Alarm
         status.scarce.iter().map(|(site, link)| Condition::Scarce { site: name(*site), link: ends(*link) }),
     );
     all
+}
+
+/// What a second has had that could explain a takeover.
+pub(super) fn delays(report: &StatusReport, second: &Timings) -> impl Iterator<Item = Condition> + use<> {
+    const COSTS_A_ROLE_MS: f64 = 50.0;
+    let has_partner = report.status.machine.has_standby;
+    let longest = [(RAN_LATE, second.wakes.longest_ms), (SLOW_SYNC, second.syncs.longest_ms)].into_iter();
+    let long = longest.filter(move |(_, ms)| has_partner && *ms >= COSTS_A_ROLE_MS);
+    long.map(|(kind, _)| Condition::Alarm { kind: kind.into(), about: Vec::new() })
 }
 
 #[cfg(test)]

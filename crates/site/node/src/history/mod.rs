@@ -21,7 +21,7 @@ use crate::current::Current;
 use crate::timings::Meter;
 pub use alarm_log::log_alarm;
 use alarm_log::log_changes;
-use conditions::{Unkept, conditions};
+use conditions::{Unkept, conditions, delays};
 pub use notes::Notes;
 use notes::{describe, unix_ms};
 
@@ -68,15 +68,22 @@ impl History {
             let discards = unkept.news(&config, &report);
             let meter = meter.clone();
             let sample = move || {
-                meter.end_second(&config, &report, unix_ms());
+                let second = meter.end_second(&config, &report, unix_ms());
                 let mut tally = this.tally();
                 tally.compare_clocks(unix_ms(), since_boot_ms());
                 let now = this.notes.count(&config, &mut tally);
+                tally.waited(now, &[second.enc_keys.served.counts, second.dec_keys.served.counts]);
                 if has_changed {
                     tally.describe_again(now, |names| describe(&config, &moves, names));
                 }
-                tally
-                    .sample(now, conditions(&config, &report, &recent).into_iter().chain(discards).collect());
+                tally.sample(
+                    now,
+                    conditions(&config, &report, &recent)
+                        .into_iter()
+                        .chain(discards)
+                        .chain(delays(&report, &second))
+                        .collect(),
+                );
                 if tally.is_due() {
                     this.is_due.notify_one();
                 }

@@ -1,0 +1,87 @@
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: "${NAME}"
+  namespace: "${NAMESPACE}"
+spec:
+  serviceName: keybraid
+  # One process at a time holds an identity. A standby is another machine, with its own bundle and StatefulSet.
+  replicas: 1
+  # Otherwise a new image would restart every machine at once, whatever the budget says.
+  updateStrategy: { type: OnDelete }
+  selector:
+    matchLabels: { app.kubernetes.io/name: keybraid, app.kubernetes.io/instance: "${NAME}" }
+  template:
+    metadata:
+      labels:
+        app.kubernetes.io/name: keybraid
+        app.kubernetes.io/instance: "${NAME}"
+        app.kubernetes.io/component: node
+        keybraid/site: "${SITE}"
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      affinity:
+        podAntiAffinity:
+          # A site's two machines never share a host, and its witnesses seldom do.
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app.kubernetes.io/name: keybraid, keybraid/site: "${SITE}" }
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: { app.kubernetes.io/name: keybraid, app.kubernetes.io/component: node }
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 14014
+        runAsGroup: 14014
+        fsGroup: 14014
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: node
+          image: keybraid
+          imagePullPolicy: IfNotPresent
+          command: [keybraidd, --config, /etc/keybraid/node/node.toml, --data, /var/lib/keybraid/data]
+          ports:
+            - { name: api, containerPort: ${API} }
+            - { name: peers, containerPort: ${PEERS} }
+            - { name: monitor, containerPort: ${MONITOR} }
+          # A large store takes a while to open.
+          startupProbe:
+            httpGet: { path: /healthz, port: monitor }
+            periodSeconds: 1
+            failureThreshold: 600
+          # A restart mends only a process that has stuck, so a busy one gets a minute.
+          livenessProbe:
+            httpGet: { path: /healthz, port: monitor }
+            periodSeconds: 10
+            timeoutSeconds: 5
+            failureThreshold: 6
+          # Applications call both machines by name, so this only tells the budget when the next pod may go.
+          readinessProbe:
+            httpGet: { path: /syncedz, port: monitor }
+            periodSeconds: 1
+          # No limit on CPU, since throttling would hold calls past their 200 ms.
+          resources:
+            requests: { cpu: 500m, memory: 512Mi }
+          securityContext:
+            readOnlyRootFilesystem: true
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: bundle, mountPath: /etc/keybraid/node, readOnly: true }
+            - { name: data, mountPath: /var/lib/keybraid }
+      volumes:
+        - name: bundle
+          secret: { secretName: "${NAME}", defaultMode: 288${ITEMS} }
+  # Leave these out of snapshots and backups, since key that is restored may have been used.
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOncePod]
+        resources:
+          requests: { storage: 10Gi }
