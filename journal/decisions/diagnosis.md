@@ -1,0 +1,51 @@
+# Saying why a rekey was slow
+
+**Problem.** A model that tried 0.4.0 as a user added 60 ms to a standby's syncs. Eight commands found the site, but not the disk: a standby timed nothing, and a wait for a commit hides two disks and a line. `--check` passed a machine with no network.
+
+## What is measured
+
+| Question | Chosen | Not chosen, and why. These were reasoned about, and not built. |
+|---|---|---|
+| Whose fault is a slow commit? | Each disk, line and CPU is timed at the machine that has it, and one function puts them together | Splitting the wait in the core needs the standby's times on the wire, and changes with every commit protocol |
+| Round trips | An 18-byte stamp that rides on a write, five times a second at most | `TCP_INFO` stops at the first proxy. Pings wake both ends. The core's estimates are minima, and only for some peers. |
+| A call's stages | The core hands its ended waits to a driver that asks for them | An `Output` for each would have cost the simulator too |
+| Pairs | Only slow calls have a row, 128 pairs to a slot | A histogram for each of 500,000 pairs |
+| The past | A day in memory, in slots that grow with age. The history keeps each hour's waits. | All of it on disk: it would be written most when the disk is the trouble |
+| A stall or a cause? | A count of seconds in which slow samples took most of the time | A percentile: one stall of 300 ms spoils five seconds, and an hour dilutes a slow minute |
+
+**Cost.** `perf record -e cpu-clock` on all six machines of `small.toml` with standbys, a test build on two cores of a busy host, one run each:
+
+| Rekeys a second | Samples | In the timing code | In every clock read, most of which were there before |
+|---|---|---|---|
+| 3,000 | 33,500 | 0.53% | 1.04% |
+| 100 | 11,493 | 0.61% | 1.12% |
+
+That counts by symbol, so it misses what was inlined elsewhere. Old and new were not timed in turn: the host's noise was far above 2%.
+
+## `doctor` beside a drill
+
+`journal/measurements/doctor.sh`, with 20 pairs for 20 s, one run each. The first guess was four commits to a rekey. It called 60 ms syncs unfit, and the drill missed nothing, since commits overlap.
+So a call now counts one commit and at most 25 ms of another, and the test overlaps its own syncs. The last column is that formula on the planted times.
+
+| Condition | The drill's longest wait, ms | In time | First guess, measured | Now |
+|---|---|---|---|---|
+| Healthy | 37 | All | 2 | Fit |
+| 20 ms syncs | 125 | All | 82 | 80, fit |
+| 45 ms syncs | 157 | All | 182 | 140, fit |
+| 60 ms syncs | 172 | All | 242: **wrong** | 170, fit |
+| 100 ms syncs | Over 1,000 | None of the warm | 403 | 250, unfit |
+| Witnesses 30 ms away | 120 | All of the warm | 135 | 110, fit |
+| Witnesses 120 ms away | 295 | None of the warm | 491 | 290, unfit |
+
+## Kubernetes
+
+A renewal was saved in the volume, so a pod that lost it went back to a revoked certificate. Nothing can let that one in.
+Manifests with the Secret written out would be one more copy of each key, and as stale. A node that writes its own Secret needs the API and a token. So the directory is a kustomization, whose Secrets are made from the bundles as they are applied, and `status` warns until they have been.
+
+## What failed
+
+- With no slow part to blame for a commit, the slowest was named: "short of CPU: it ran 2.5 ms late". A part now needs 5 ms, or 20 for a passing stall.
+- Every slow part of a site was named for every pair, although a call with no token does not wait for a recorder beside a standby.
+- A machine whose next timer was far off did not notice a pause. One with a partner now sleeps 50 ms at most.
+- `SCHED_IDLE` beside a busy loop made a node 466 ms late, and the example took a minute to get seconds with only that cause. It now stops the node for two thirds of the time, as a limit on CPU does.
+- The link simulator cannot run from a read-only Secret, since it saves changes. Its pod copies it.
