@@ -21,9 +21,10 @@ So large bulk calls may now have only 2 MiB of key unanswered, and one master's 
 The links must be that fast, since keys within one node now cost link key ([L33](L33.md)), and slower ones refuse the burst.
 
 **Two more causes.** Large normal calls had no such bound, and a burst of them made 15 of 300 critical rekeys late. And two bulk masters whose slaves' node had just hung held all of the bound,
-so that a third's large call was refused. Normal calls now have a bound of their own, and a call holds its room for 80 ms at most, which is less than another will wait for it.
+so that a third's large call was refused. Normal calls now have a bound of their own, and each destination has a seat of its own for one call.
+At first a call gave up its room after 80 ms instead, which was 10 ms less than another would wait. On a stalling host that failed in CI.
 
-**Still open.** With those fixes, the burst's script failed in one of five runs of CI: 11 of 300 critical rekeys were late or `overloaded`. The host's other cores were all busy. It was not traced.
+**Still open.** With those fixes, the burst's script failed in one of five runs of CI: 11 of 300 critical rekeys were late or `overloaded`. The host's other cores were all busy. It was not traced. Reading critical callers' requests first did not end it.
 
 **Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` and `calls_that_wait_for_a_hung_node_…` in `crates/site/node/src/key_service/large.rs`.
 Of the [scripts](../../bugs/cases/p4_large_calls.py), the hung node's fails without the fix. The burst's did so only by timing, and not in the one run beside the fix.

@@ -16,7 +16,7 @@ Eight normal pairs keep 80 calls for up to 128 KiB open at a node with one core,
 
 So on the long line this release is worse. Its delay came from a Python proxy, which may itself queue so much traffic. The node took up to 708 MB, and 0.2.0 up to 381.
 
-**Cause.** Not traced. A call holds its room for 80 ms, and here a rekey takes 90 to 105 ms with no flood, so the bound may lapse before the call is answered.
-Nor does it count key that is relayed ahead of calls.
+**Cause.** Not traced. It is not that a call gave up its room after 80 ms: with the room held until the answer, 116 of 150 still missed, nearly all of them served late.
+The bound does not count key that is relayed ahead of calls.
 
 **Test.** `bugs/cases/p410_large_calls_on_slow_disks.py` has the third row, on three cores, and must show it. In four runs 83 to 126 of 150 rekeys missed, and with no flood none did.

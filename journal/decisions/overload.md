@@ -215,14 +215,56 @@ At `d2f4c30`, three runs each. The hosts were slow and drifted: `7c3bf81`'s capa
 Earlier, on a quiet machine, the demo missed only at its kill: 13 and 42 rekeys. The new active machine's first keys take about 25 turns in a row, when the cores have nothing to spare.
 Idle cost was 17% to 35% below `7c3bf81`'s, and 7% above that of `1c5170d` beside it. The quicker heartbeat after a call is the likely cause.
 
+## A third round
+
+`bench overload --standbys`, in the dev profile, with the nodes on two cores of a host whose other cores were full. The builds differ only by switches.
+The kernel groups each session's processes for scheduling, so builds at idle priority took half of those cores until the run had a group of its own with more weight.
+
+At twice 9,000 rekeys a second, three runs of each in turn:
+
+| Design | Served, of capacity | Calls over 200 ms | Critical rekeys missed |
+|---|---|---|---|
+| As before, but a critical call is judged by its own wait | 50%, 56%, 52% | 7.0%, 5.2%, 5.9% | 696, 680, 1,130 |
+| Critical callers are read first, calls gather beside a standby, and clients have a budget | 56%, 53%, 51% | 6.0%, 5.1%, 7.4% | 549, 784, 231 |
+| Also the queue beyond the line | 50%, 52%, 51% | 3.1%, 3.7%, 2.2% | 385, 540, 251 |
+
+Gathering and the budget showed no gain of their own there. Single runs with less weight, at twice 7,000, gave 12.6% of calls over 200 ms before, 17.9% with gathering alone, 18.0% with the queue alone, 4.6% with the budget alone and 0.04% with all three. The host's load varied too much between those to trust them.
+
+**The queue beyond the line** is the least that 16 or more calls in a row took, less twice the usual least, and only while the line has lately had a wait. Their mean less 20 ms did as well (5.0% against 5.3%, one run each), but would refuse calls for a slow disk, a far site or a hung peer.
+
+**The site then swung** between serving all and none about once a second. One run each, by how the line's pressure moves:
+
+| Fall, a second | Steady wait | Other | Served | Over 200 ms | Critical missed | Normal after |
+|---|---|---|---|---|---|---|
+| 1 | 25 ms | It had the one needless takeover of these runs | 48% | 3.3% | 180 | 0.1 s |
+| **0.3** | **25 ms** | Kept, as 1/3 | 59% | 4.5% | 0 | 1.0 s |
+| 0.3 | 10 ms | | 67% | 1.3% | 10 | 0.6 s |
+| 0.3 | 10 ms | Half as steep in the wait | 55% | 3.3% | 65 | 1.4 s |
+| 0.3 | 10 ms | A slower rise | 66% | 1.2% | 679 | 0.9 s |
+| 0.15 | 10 ms | Both | 65% | 4.4% | 144 | 2.0 s |
+
+10 ms looks best, but would refuse a closed loop of a few hundred pairs, which was not measured.
+
+**The targets are still missed.** In the one run that was looked at closely, the site admitted 4,200 rekeys in the peak's first quarter second, and the line then took seconds to drain, since pairs that are behind ask at once.
+A refusal cost about 30 µs there, so refusing took a third of the two cores or more. A bound on the admitted rate, in place of a share, was not built.
+
+**Handshakes** now wait, between two, for the runtime and the engine to catch up, and then three times as long again, up to 10 ms. In `bench reconnect`, one run each:
+
+| Connected pairs' misses | No wait | As long again | Three times |
+|---|---|---|---|
+| Without standbys | 6,084 | 2,079 | 1,720 |
+| With them | 12,299 | 11,649 | 4,726 |
+
+Its load nearly fills those two cores by itself. The price is that service was normal after 6.3 and over 9 s, against 3.3 and 4.9 s. Closing callers that are past the rate was not built: it would undo [P1](../bugs/P1.md) for every large burst.
+
 ## The rules in detail
 
 These are the finer rules of release 0.3.0, which [the manual](../../docs/api.md#past-capacity) leaves out.
 
 Bulk pairs go first, normal ones once the queue reaches 90 ms (50 with a standby, 25 if it lasts), and critical ones at 155 ms. Time in the queue counts against a call's 200 ms, but a `dec_keys` always has 40 ms left, and up to 900 on a machine that is starved of CPU.
-While it refuses, a node with no standby holds other calls for up to 10 ms, so that they share commits.
+While it refuses, a node holds other calls for up to 10 ms, so that they share commits.
 
 Every reply waits for a commit, which large calls make slow. So bulk and normal `enc_keys` calls for 8 KiB of key or more may each have only 2 MiB unanswered at a machine, and one master's half of that.
-A call counts for its first 80 ms. The rest wait, and are refused as `overloaded` after 90 ms. Higher classes have no such bound.
+The rest wait, and are refused as `overloaded` after 90 ms. Higher classes have no such bound.
 
 Source addresses take turns at handshakes, and in a rush each one's newest caller goes first.
