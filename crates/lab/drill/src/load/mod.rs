@@ -39,10 +39,6 @@ pub(crate) const COLLECTION_PATIENCE_S: f64 = 30.0;
 /// Loads that keep a thread about a third busy.
 const REKEYS_PER_THREAD_S: f64 = 8000.0;
 const HANDSHAKING_REKEYS_PER_THREAD_S: f64 = 400.0;
-/// A thread that shares its cores with many nodes pays for a waking with each reply, and is nearly half busy with 3,000
-/// rekeys a second. A takeover's second tries and handshakes must find room, so a few threads have only this many.
-const REKEYS_PER_FIRST_THREAD_S: f64 = 1000.0;
-const FIRST_THREADS: usize = 3;
 /// Rekeys that fall due at one instant, and that a thread can begin within about 2 ms.
 const BURST_PER_THREAD: usize = 100;
 /// More would only queue at the nodes, ahead of their own work.
@@ -239,9 +235,7 @@ fn threads(pairs: &[Pair], conduct: Conduct) -> usize {
     pairs.iter().for_each(|pair| *instants.entry(pair.first_due_s.to_bits()).or_default() += 1);
     let for_burst = instants.into_values().max().unwrap_or(0).div_ceil(BURST_PER_THREAD);
     let for_rate = (rekeys_per_s / per_thread).ceil() as usize;
-    let for_faults =
-        ((rekeys_per_s / REKEYS_PER_FIRST_THREAD_S).ceil() as usize).min(FIRST_THREADS).min(cores() / 4);
-    conduct.threads.unwrap_or(for_rate.max(for_burst).max(for_faults).min(cores())).max(1)
+    conduct.threads.unwrap_or(for_rate.max(for_burst).min(cores())).max(1)
 }
 
 /// At each node with two slaves or more, the second pair's key is tried by the first pair's slave.
