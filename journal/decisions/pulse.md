@@ -31,3 +31,19 @@ In virtual time:
 | The active machine stops after both have been waking 40 ms late | Takeover after 0.72 s | Within 200 ms |
 | Two engines have a core in turn, for 120 ms each | A needless takeover | None |
 | One turn of 130 ms, at either machine | Not run | No change of role or cover |
+
+`drill takeovers --standbys --seed 8801 --head-start 15 --duration 45`, on 12 cores of a host whose other cores were full, with data on tmpfs. These are all the runs. "Before" is `a7ea154d`, optimised. The others are in the dev profile, which used about a tenth more CPU, and hold other changes too.
+
+| Build | Generator's threads | Missed, of 135,000 | Takeovers seen, for 12 kills | Generator's longest lag |
+|---|---|---|---|---|
+| Before, with builds taking half of those cores | 1 | 134,993 | 3 | 2.8 s |
+| Before | 1 | 4 | 12 | 16 ms |
+| Before | 3 | 7 | 12 | 12 ms |
+| With the pulse | 1 | 2 | 12 | 12 ms |
+| `f32312dd` | 1 | 11 | 12 | 19 ms |
+| `f32312dd` | 3 | **103,043, with hung calls** | 3 | 0.6 s |
+| `f32312dd` | 3 | **47,034** | 11 | 0.24 s |
+
+So the generator's lag came from a lack of cores, and more threads did not mend it. The drill shows no gain from the pulse.
+
+In the last two runs one takeover filled all 12 cores, which are three quarters busy without it, and every site then stayed late to the end. That was not traced. The dev profile's cost was not told apart from a regression.
