@@ -18,6 +18,8 @@ fn script(closed_loop_until_s: Option<f64>) -> Script {
         priority: Default::default(),
         key_bits: 256,
         first_due_s: 0.0,
+        jitter_s: 0.0,
+        seed: 0,
         period_s: 1.0,
         rekeys: 2,
     };

@@ -8,6 +8,7 @@ pub(crate) enum Purpose {
     LinkRate,
     RequestPhase,
     Lines,
+    Jitter,
 }
 
 pub(crate) fn stream(seed: u64, purpose: Purpose, item: u64, step: u64) -> ChaCha8Rng {

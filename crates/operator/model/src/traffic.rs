@@ -34,6 +34,9 @@ pub struct Traffic<N = NodeId> {
     pub stop_s: Option<f64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub aligned: bool,
+    /// Each rekey is put off by up to this fraction of a period, so its gaps vary by as much.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub jitter: f64,
 }
 
 fn usual_hz() -> f64 {
@@ -56,8 +59,21 @@ impl<N> Traffic<N> {
     /// With every optional field at its default.
     pub fn new(from: N, to: N, pairs: u32) -> Self {
         let (rekey_hz, key_bits, priority) = (usual_hz(), usual_bits(), Priority::Normal);
-        let (shielded, guaranteed, start_s, stop_s, aligned) = (false, false, 0.0, None, false);
-        Self { from, to, pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned }
+        let (shielded, guaranteed, start_s, stop_s, aligned, jitter) = Default::default();
+        Self {
+            from,
+            to,
+            pairs,
+            rekey_hz,
+            key_bits,
+            priority,
+            shielded,
+            guaranteed,
+            start_s,
+            stop_s,
+            aligned,
+            jitter,
+        }
     }
 
     /// What all its pairs ask for while they run.
@@ -79,7 +95,17 @@ impl<N> Traffic<N> {
 
     pub(crate) fn between<M>(&self, from: M, to: M) -> Traffic<M> {
         let Self {
-            pairs, rekey_hz, key_bits, priority, shielded, guaranteed, start_s, stop_s, aligned, ..
+            pairs,
+            rekey_hz,
+            key_bits,
+            priority,
+            shielded,
+            guaranteed,
+            start_s,
+            stop_s,
+            aligned,
+            jitter,
+            ..
         } = *self;
         Traffic {
             from,
@@ -93,6 +119,7 @@ impl<N> Traffic<N> {
             start_s,
             stop_s,
             aligned,
+            jitter,
         }
     }
 }
@@ -109,6 +136,7 @@ impl Traffic<String> {
         in_range("rekey_hz", self.rekey_hz, 1.0 / MAX_TIME_S..=MAX_REKEY_HZ)?;
         in_range("key_bits", self.key_bits, 16..=8192)?;
         require(self.key_bits.is_multiple_of(8), "key_bits", || "`key_bits` must be a multiple of 8".into())?;
+        in_range("jitter", self.jitter, 0.0..=1.0)?;
         in_range("start_s", self.start_s, 0.0..=MAX_TIME_S)?;
         in_range("stop_s", self.stop_s.unwrap_or(MAX_TIME_S), self.start_s..=MAX_TIME_S)?;
         Ok(self.between(site("from", &self.from)?, site("to", &self.to)?))

@@ -65,6 +65,19 @@ fn load_multiplies_the_rekeys_and_only_aligned_pairs_ask_together() {
     }
 }
 
+#[test]
+fn jitter_varies_each_gap_by_up_to_its_fraction_and_keeps_the_rate() {
+    let pairs = scenario(Traffic { jitter: 0.2, ..Traffic::new(NodeId(0), NodeId(1), 20) }, 1).pairs();
+    let mut gaps = Vec::new();
+    for pair in pairs {
+        let times = Vec::from_iter((0..).map_while(|rekey| pair.due_s(rekey)));
+        assert!(times.len() >= 99 && times.iter().all(|due_s| *due_s < 100.0));
+        gaps.extend(times.windows(2).map(|two| two[1] - two[0]));
+    }
+    gaps.sort_by(f64::total_cmp);
+    assert!((0.8..0.83).contains(&gaps[0]) && (1.17..1.2).contains(&gaps[gaps.len() - 1]));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
