@@ -15,6 +15,17 @@ The wait does not look unfair in itself, since two other seeds gain a point. The
 
 **What failed.** Saving 4.5% passes this test, and fails `a_shortage_does_not_come_back_with_the_next_dip`, whose keys are shielded: 39 pairs of sites are late, where it allows 32. The other 54 scenarios pass. Smaller lots refuse 2% more, and one seed cannot show that they gain anything.
 
-**Fix.** Links save 5.3%. That was the first value tried between the two, and it passes both tests. It was chosen on those tests and on no fresh seed, so the margin may still be thin. A reviewer calls that tuning, since the cause stands.
+**A first fix** saved 5.3%, the first value tried between the two. That was tuning to the tests, and the next change to supply failed one of them again.
 
-**Better, and not tried.** Save 6% of what is carried for shielded stocks, which need it, and 4.5% of the rest. A booking would have to say which it is for.
+**Fix.** A link saves 4.5% of what it carries for plain stocks, and 10% for shielded ones, which need it. The second was chosen on eight loads that the test does not use:
+
+| Saved for shielded stocks | Pairs of sites that are refused late, in all eight |
+|---|---|
+| Nothing | 83 |
+| 3% | 73 |
+| 6% | 26 |
+| 10% | 16 |
+
+One load's count varies by about 2.5 either way. Release 0.4.0 had 23 in six other loads, which is the test's limit, so it passed by chance too.
+
+**Cost.** Shielded pairs lose a tenth of the scarce key in a deep shortage, until the links have saved 8 s.

@@ -8,6 +8,8 @@
 At 500 nodes, the hub's trunks carried 111 kB in 40 s for 56 kB of calls: 18 of idle key, 17 of secrets, 12 of other cities' traffic, and 8 of check values and second lanes.
 At 5,000 they carried about 3.7 times the calls' key in 15 s, which has not been broken down.
 
-**Fix to try.** Ship only what is awaited over thin links, and lots of four keys or more over rich ones. Let the stocks between two cities share a shipment.
+**Fixed in part.** [Lots now follow the lasting rate](../decisions/slow-pairs.md), and two cities that start with 120 s of key refuse nothing at 95% over 90 minutes. A colder start still does.
+
+**Fix to try.** Let the stocks between two cities share a shipment.
 
 **Test.** `a_slow_pair_would_get_95_percent_of_the_link_key_that_it_costs` in `crates/lab/sim/tests/scripted/areas.rs`.

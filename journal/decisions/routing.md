@@ -237,7 +237,7 @@ round that relay. A shipment that stalls is replaced by fresh bytes, on paths th
 - **Bulk gets the inflow that others leave.** It may draw a link down by 22 s, or by up to 72 s and a sixth of the rest if the reserve is large. A link that holds 500 s when a flood starts still has over 350 s for a rush.
 - **Bulk must not wait for links to refill.** So it leaves only key that a link already has, and a link that trickles shares its inflow by a ration for bulk alone. A source refuses whatever is beyond the least on its cheapest path.
 - **A shortage that left the pools empty would come back with the next dip in a link's rate.** So while its normal stocks are being refused a fifth or more of what they are asked for, a link
-  saves 6% of what it carries (now [5.3%](../bugs/P1542.md)), up to 8 s. Only critical stocks may use that, until the refusals ease.
+  saves 6% of what it carries (now [4.5%, or 10% for shielded keys](../bugs/P1542.md)), up to 8 s. Only critical stocks may use that, until the refusals ease.
 - **A burst must not all go to the greedy.** So a stock whose refusals have lately cost 15 s of its demand leaves up to 60% of what must last until the next one, and less the less it gets.
 - **An overload must not spread.** So a refused stock that is not critical takes a dearer path only if that has key to spare.
 - **But a dry spell is worth going around.** So a stock has **credit**: it may take a path of up to three times the price, until such detours and its refusals have cost 6 s of its demand in about five minutes.

@@ -1,6 +1,5 @@
 //! Pairs of applications that share one stock, when some ask for far more than the links carry.
 
-use keybraid_bugs::open_bug;
 use keybraid_check::Report;
 use keybraid_check::report::Kind;
 use keybraid_model::{Network, Scenario, Traffic};
@@ -91,7 +90,7 @@ fn a_greedy_pair_that_starts_on_thin_pools_costs_its_neighbours_nothing() {
 
 /// Six links join two rings. Each of 36 pairs of sites is due over two keys a second, and 36 more ask every 10 to 120 s.
 #[test]
-fn sites_that_seldom_ask_would_be_served_in_a_rush() {
+fn sites_that_seldom_ask_are_served_in_a_rush() {
     let nodes = (0..6).map(|at| format!("{{ name = 'w{at}' }}, {{ name = 'e{at}' }},"));
     let links = (0..6).map(|at| {
         let next = (at + 1) % 6;
@@ -114,5 +113,5 @@ fn sites_that_seldom_ask_would_be_served_in_a_rush() {
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty() && report.rekeys.shed > 20_000, "{report}");
     let slow = &report.kinds[&Kind::NearSlow];
-    open_bug("P799", "under 99%", || assert!(100 * slow.refused <= slow.asked, "under 99%\n{report}"));
+    assert!(100 * slow.refused <= slow.asked, "under 99%\n{report}");
 }

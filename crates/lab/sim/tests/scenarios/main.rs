@@ -12,6 +12,7 @@ mod recipes;
 mod scarcity;
 mod shortages;
 mod slow_links;
+mod slow_pairs;
 mod thin_supply;
 mod threads;
 mod tidewater;

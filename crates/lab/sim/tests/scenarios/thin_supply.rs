@@ -1,5 +1,6 @@
 //! Networks with little key to spare, where a poor choice of paths feeds on itself.
 
+use keybraid_core::{Limits, Tuning};
 use keybraid_model::Scenario;
 use keybraid_sim::generate::{Recipe, Shape};
 use keybraid_sim::scenario::{Settings, simulate};
@@ -42,4 +43,21 @@ fn and_as_well_as_in_the_last_release() {
     keybraid_bugs::open_bug("P16", "rekeys were refused", || {
         assert!(refused <= 178, "{refused} rekeys were refused")
     });
+}
+
+/// P550. With its band narrow, bulk's window sent normal traffic around every link that was draining.
+#[test]
+fn what_holds_bulk_back_burns_no_key_where_there_is_no_bulk() {
+    let recipe = Recipe { nodes: 24, pairs: Some(300), seed: 8, supply: 0.9, ..Recipe::new(Shape::Mesh) };
+    let scenario = Recipe { head_start_s: 40.0, duration_s: 120.0, ..recipe }.generate().unwrap();
+    let burnt = |tuning: &'static Tuning| {
+        let settings = Settings { limits: Limits { tuning, ..Limits::default() }, ..Settings::default() };
+        let report = simulate(&scenario, settings, |_| {}).unwrap().report;
+        assert!(report.passed() && report.rekeys.refused == 0, "{report}");
+        report.link_bits.payload_in_keys.unwrap()
+    };
+    let mut wide_band = Tuning::USUAL;
+    wide_band.set("bulk_band_s", 15.0).unwrap();
+    let (usual, wide) = (burnt(&Tuning::USUAL), burnt(Box::leak(Box::new(wide_band))));
+    assert!(usual <= wide + wide / 1000, "{usual} bits, against {wide}");
 }

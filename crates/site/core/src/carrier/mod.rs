@@ -160,11 +160,7 @@ impl Carrier {
             RelayMessage::Release(ticket) => self.release(ticket),
             RelayMessage::Frame(frame) => {
                 let plain = self.link(from).and_then(|link| {
-                    link.strain.on_carried(
-                        env.now,
-                        frame.manifest.stock.grade.priority,
-                        frame.ciphertext.len(),
-                    );
+                    link.strain.on_carried(env.now, frame.manifest.stock.grade, frame.ciphertext.len());
                     link.decrypt(&frame.pad, &frame.ciphertext)
                 });
                 if let Some(plain) = plain
@@ -267,7 +263,7 @@ impl Carrier {
             && let Some(link) = self.link(next)
             && let Some(Encrypted { pad, ciphertext }) = link.encrypt(env.now, ticket, &plain)
         {
-            link.strain.on_carried(env.now, manifest.stock.grade.priority, ciphertext.len());
+            link.strain.on_carried(env.now, manifest.stock.grade, ciphertext.len());
             link.send(RelayMessage::Frame(Frame { ticket, path, manifest, pad, ciphertext, generations }));
         }
     }

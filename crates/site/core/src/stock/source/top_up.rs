@@ -44,7 +44,7 @@ impl Supply {
         if let Ok(route) = self.route(cx, shared, size, None)
             && !self.second_path.holds_up_top_up(now)
             && (route.second.is_some() || purpose == Purpose::Working)
-            && route.seconds_held >= size.rich_s
+            && route.seconds_held >= size.rich_s as f32
         {
             if route.bytes > MAX_LOT / 4 {
                 // Lots must still leave faster than they are used, or every request waits for one.

@@ -34,7 +34,7 @@ const FAR_NODES: usize = 16;
 /// is ahead of its requests, and always books.
 const ENDLESS_NODES: usize = 64;
 const MAX_UNBOOKED_BYTES: u32 = 256;
-const UNBOOKED_RICH_SECONDS: u32 = 4;
+const UNBOOKED_RICH_SECONDS: f32 = 4.0;
 /// The booking of no bytes by which a shipment that books neither lane introduces its stock.
 const EMPTY_LANE: u8 = 2;
 /// A node that has just started has its links back within this long, and is routed to meanwhile.
