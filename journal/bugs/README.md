@@ -70,7 +70,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K942](K942.md): two agents in containers overwrite each other's firewall
 - [K944](K944.md): an IPsec hub's own traffic to a part of a spoke leaves in clear
 - [K947](K947.md): an IPsec tunnel with no session sends its traffic to another tunnel's peer
-- [K948](K948.md) (**open**): with nested WireGuard peers, a reload can hand one's packets to the other
+- [K948](K948.md): with nested WireGuard peers, a reload can hand one's packets to the other
 - [K956](K956.md): two agents overwrite each other's firewall if each file is at the top of a volume
 - [K957](K957.md): a new IPsec child's traffic takes a wider tunnel
 - [K960](K960.md): an IPsec session that starts between two looks carries a tunnel's traffic
@@ -85,7 +85,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1093](K1093.md): a revoked pair's key goes to another pair, through another gateway
 - [K1114](K1114.md): a gateway with an empty disk sends one key under two IDs
 - [K1281](K1281.md): a wider IPsec tunnel's other end can draw a narrower tunnel's traffic
-- [K1282](K1282.md) (**open**): with nested IPsec tunnels, the wider can take the narrower one's traffic
+- [K1282](K1282.md): with nested IPsec tunnels, the wider can take the narrower one's traffic
 - [K1285](K1285.md): a WireGuard peer keeps all its subnets if the cut would leave it none
 - [K1311](K1311.md): a moved master's retry has no mark, although the key has since reached her node over one path
 - [K1361](K1361.md): a key that crossed a gateway stays on its master's disks
@@ -93,7 +93,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1481](K1481.md): keys that Apache HttpClient collects are never finished
 - [K1502](K1502.md): a standby that has just rejoined takes a used pad for a ready key
 - [K1520](K1520.md): a key that a slave read while he was away is not finished once he is back
-- [K1521](K1521.md) (**open**): after several lost disks, a moved slave's read keys can stay stored until they expire
+- [K1521](K1521.md): after several lost disks, a moved slave's read keys stayed stored until they expired
 - [K1720](K1720.md): one slave's late closes bring `quota` to its master's other pairs (K1481's remainder)
 - [K1741](K1741.md): three new links give an ID to a second pair
 - [K1744](K1744.md): the subnets that `tunnel --check` prints let traffic leave in clear
@@ -243,7 +243,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L747](L747.md): the Python client lost a key when its retry was cancelled as it started
 - [L780](L780.md): a recovery node ends a lost site's wraps and tokens by its own `key_lifetime_s`
 - [L781](L781.md): `retire-node` of a stopped site destroys the keys within it, with exit 0 and no `--force`
-- [L782](L782.md) (**limit**): a site with no recovery node that serves while cut off, and then loses both disks, loses its tokens and the keys within it
+- [L782](L782.md) (**limit**): a site with no recovery node that serves while cut off, and then loses every disk, loses those calls' audit entries, tokens and keys within it
 - [L783](L783.md): a raise of the lifetime is lost, and the slave gets 400
 - [L784](L784.md): a gateway ignores a raise of the lifetime, so a relayed key gets 400
 - [L785](L785.md): one lost disk erases the trail of keys within a node
@@ -254,7 +254,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L915](L915.md): a signal during a blocking Python collection loses its keys
 - [L921](L921.md): an open `batch` pipe spreads an unchecked removal
 - [L922](L922.md): a recorder is replaced with a lost site's only wraps
-- [L936](L936.md) (**open**): `retire-node` can lose keys whose lifetime was raised by hand
+- [L936](L936.md): `retire-node` can lose keys whose lifetime was raised by hand
 - [L971](L971.md): a void that fails still ends a slave's retry
 - [L992](L992.md): a void ends a slave's retry at a book that has not heard of the claim
 - [L1000](L1000.md): retiring a master's former home leaves its waiting keys, and their tokens, on one disk each
@@ -273,12 +273,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1491](L1491.md): an idle node empties a device, and discards the key
 - [L1493](L1493.md): `Owners` leaves before its commit, and a revocation erases another pair's key
 - [L1500](L1500.md): a site lets a former recovery node erase its masks before it has stored that
-- [L1541](L1541.md) (**open**): a node that cannot wait for a recorder loses its last audit entries with its disk
-- [L1700](L1700.md) (**open**): after a restore of every node, a stray copy that takes a dead machine's place loses the keys that only it had
+- [L1541](L1541.md): a node whose recorder is far and slow loses its last audit entries with its disk
+- [L1700](L1700.md): after a restore of every node, a stray copy that took a dead machine's place lost the keys that only it had
 - [L1701](L1701.md): a key was lost if stopped copies at both of its ends offered it at once
 - [L1702](L1702.md): a stopped copy's revoked keys hid its later ones
-- [L1703](L1703.md) (**open**): after a restore of every node, a copy that was stopped before `finalise` never offers its keys
-- [L1747](L1747.md) (**open**): a link loses its reserve, uncounted, when its witnesses come back
+- [L1703](L1703.md): after a restore of every node, a copy that was stopped before `finalise` never offered its keys
+- [L1747](L1747.md): a link loses its reserve, uncounted, when its witnesses come back
+- [L1800](L1800.md): a standby lacks the audit entries of a commit that outlasts its session
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -589,18 +590,20 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1215](W1215.md): an export that resumes in a new file is called a forgery
 - [W1262](W1262.md): a clock that is put right after a machine's first start counts as time down
 - [W1263](W1263.md): an old disk goes unnoticed if its partner never saw the entries that it lacks
-- [W1264](W1264.md) (**open**): `report` can miscount keys at a takeover, a move or a gateway's refusal
+- [W1264](W1264.md): `report` can miscount keys at a takeover, a move or a gateway's refusal
 - [W1292](W1292.md): the warning of voids outlives a retired gateway that saw them through
 - [W1300](W1300.md): after a collector is killed, its files are refused unless they are joined
 - [W1321](W1321.md): a slow hand-over makes `report` count collections twice
 - [W1342](W1342.md): `report` miscounts a foreign slave's keys while a site's two machines run different releases
 - [W1353](W1353.md): a disk that may be old forgets the token of a key that has just been finished
 - [W1492](W1492.md): an empty folder with a new storage key passes for a new machine
-- [W1561](W1561.md) (**open**): an orderly stop of a busy gateway is recorded as a crash
+- [W1561](W1561.md): an orderly stop of a busy gateway is recorded as a crash
 - [W1600](W1600.md): a gateway drops optional extensions
 - [W1680](W1680.md): `plan --dir` calls one busy pair "674 pairs"
 - [W1681](W1681.md): a machine's death has no row in the history, and 8 s without cover read as 2
-- [W1721](W1721.md) (**open**): after a takeover, `audit verify` can say that an ID went to two pairs when only one got it
+- [W1721](W1721.md): after a takeover, `audit verify` can say that an ID went to two pairs when only one got it
+- [W1940](W1940.md): a site that keeps pausing has a green headline, and its takeover no reason
+- [W1941](W1941.md): in a shortage the dashboard lists equal links, and not the one to upgrade
 
 ## Replies that are lost
 
@@ -715,7 +718,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
 - [S420](S420.md) (**open**): on far, lossy lines, a pair that asks for the largest batches gets none
 - [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
-- [S460](S460.md) (**open**): with slow syncs, a pair can be refused long after a fault
+- [S460](S460.md): with slow syncs, a pair can be refused long after a fault
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change
 - [S560](S560.md): a restarted node is slow to fetch a backlog from a far recorder
 - [S561](S561.md): a normal slave's backlog is slow to follow it
@@ -755,7 +758,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S750](S750.md): a forked Python process's own client never connects, if its parent was waiting for DNS
 - [S766](S766.md): the runbook for a lost site stops the streams that were recovered
 - [S796](S796.md) (**open**): three seeds of the fault search stall, with no proved cause
-- [S797](S797.md) (**open**): takeovers miss rekeys on machines that are short of CPU
+- [S797](S797.md): takeovers miss rekeys on machines that are short of CPU
 - [S798](S798.md) (**open**): a site is not recovered if its recorder is lost too, or its line loses 20% to 30%
 - [S905](S905.md): keys of refused calls stop a pair once the slow disk is replaced
 - [S911](S911.md): across a gateway, our client stays with a cut-off machine although its partner serves
@@ -801,7 +804,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1740](S1740.md): a gateway's new link stops every peer's keys
 - [S1742](S1742.md) (**open**): a new gateway stops every peer's keys until its keepers have run
 - [S1743](S1743.md) (**open**): a restart stops every peer's keys while a gateway's neighbour is dead
-- [S1745](S1745.md) (**open**): for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
+- [S1745](S1745.md): for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
+- [S1820](S1820.md): after an evacuation with a backlog, a site's machines took over from each other without end
 
 ## Not served in 200 ms, or not refused at once
 
@@ -883,7 +887,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers wait with no refusal
 - [P530](P530.md) (**open**): a gateway refuses calls once syncs take over 10 ms
 - [P531](P531.md) (**open**): slow disks and lossy lines get some calls refused
-- [P550](P550.md) (**open**): at 97.5% of the bound, up to 0.17% of rekeys are missed
+- [P550](P550.md): at 97.5% of the bound, up to 0.17% of rekeys are missed
 - [P560](P560.md) (**open**): a restart with a backlog can make refusals 40 ms late
 - [P561](P561.md): a call is refused early when both of its sites change machine
 - [P667](P667.md): when one of a gateway's two machines stops, every pair misses a rekey
@@ -894,7 +898,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P761](P761.md) (**open**): in a shortage, new guarantees that ask at one moment can be refused
 - [P762](P762.md): another pair's keys that are sent again take a guarantee's link key
 - [P769](P769.md): after a hand-over, bulk pairs get `shortage` although supply is nearly three times demand
-- [P799](P799.md) (**open**): in a lasting shortage, pairs that seldom ask lose rekeys
+- [P799](P799.md): in a lasting shortage, pairs that seldom ask lose rekeys
 - [P800](P800.md): very slow links elsewhere make an ample link refuse its only pair
 - [P913](P913.md): one revoked pair spoils a peer's whole acknowledgement
 - [P930](P930.md) (**open**): with a recovery node and two witnesses, one other node can stop a site
@@ -915,6 +919,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1331](P1331.md) (**open**): a site with a far recorder refuses each new token once
 - [P1340](P1340.md): an acknowledgement for a moved pair is repeated for hours
 - [P1341](P1341.md): a gateway with an empty book refuses a restricted pair's void for good
+- [P1400](P1400.md): a planned hand-over stopped pairs within a site that use tokens
 - [P1542](P1542.md): a local shortage left its worst pair of sites just under 80% of a fair share
 
 ## Checks that judge wrongly
@@ -938,7 +943,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md) (**open**): two known issues have only tests that pass whether or not the bug shows
+- [T780](T780.md): some known issues had only tests that pass whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
 - [T782](T782.md) (**open**): some tests on real processes pass a needless refusal
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
