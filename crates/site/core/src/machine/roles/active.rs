@@ -429,6 +429,7 @@ impl Active {
                 .for_each(|call| self.give(parts, call.into_input()));
         }
         self.run_node(parts);
+        self.node.iter_mut().for_each(|node| node.pack_idle_pages(parts.disk.records()));
         if self.drains_since.is_some() && !self.has_replies() {
             parts.port.reached(parts.port.time() + 1);
         }

@@ -6,8 +6,9 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
 
-use super::pages::{self, Keys};
+use super::pages::{self, Keys, Packed};
 use super::{ByName, HeldKey};
 use crate::{KeyId, Secret};
 
@@ -31,7 +32,7 @@ fn find(keys: &Keys, id: KeyId) -> Result<usize, usize> {
 /// It has one of the two at least, and never no keys.
 struct Page {
     keys: OnceCell<Keys>,
-    packed: Option<Secret>,
+    packed: Option<Packed>,
     idle_ticks: Cell<u8>,
 }
 
@@ -137,11 +138,11 @@ impl Entries {
     }
 
     /// Unless it has been looked at since it was due, or has a key that no page can hold.
-    pub fn pack(&mut self, number: u64) {
+    pub fn pack<'a>(&mut self, number: u64, on_disk: impl FnOnce(u64) -> Option<&'a Arc<Secret>>) {
         let Some(page) = self.pages.get_mut(&number).filter(|it| it.idle_ticks.get() >= IDLE_TICKS) else {
             return;
         };
-        page.packed = page.packed.take().or_else(|| pages::pack(page.keys.get()?));
+        page.packed = page.packed.take().or_else(|| Packed::of(page.keys.get()?, on_disk));
         if page.packed.is_some() {
             page.keys.take();
             self.unpacked.get_mut().remove(&number);
@@ -165,7 +166,7 @@ impl Page {
         self.idle_ticks.set(0);
         self.keys.get_or_init(|| {
             unpacked.borrow_mut().insert(number);
-            pages::unpack(self.packed.as_ref().expect("a page is packed or has its keys"))
+            self.packed.as_ref().expect("a page is packed or has its keys").unpack()
         })
     }
 }

@@ -101,7 +101,7 @@ impl Ledger {
         if has_new_revocations {
             self.sweeps.revoked_at = env.now;
         }
-        for (stock, account) in &mut self.accounts {
+        for (stock, account) in self.accounts.iter_mut() {
             account.review_terms(env, *stock);
             if has_new_revocations {
                 account.first_expiry = 0;
@@ -276,7 +276,7 @@ impl Ledger {
     }
 
     fn begin_sweeps(&mut self, env: &mut Env) {
-        for (&stock, account) in &mut self.accounts {
+        for (&stock, account) in self.accounts.iter_mut() {
             if env.now >= account.first_expiry && account.holds_keys() && !account.is_being_swept {
                 (account.first_expiry, account.is_being_swept) = (Micros::MAX, true);
                 self.sweeps.places.push_back(Place { stock, after: Unbounded, oldest: env.now });

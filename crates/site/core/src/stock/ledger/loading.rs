@@ -129,8 +129,7 @@ impl Ledger {
         self.strays.resume(env.now);
         self.partings.resume(env);
         for (stock, untagged) in std::mem::take(&mut self.unsettled) {
-            let Some(held) = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged))
-            else {
+            let Some(held) = self.accounts.get(stock, untagged) else {
                 // A guest's holders still have it, if it is unfinished.
                 env.journal.delete(Record::Key(stock, untagged));
                 continue;

@@ -17,7 +17,7 @@ impl Ledger {
     pub fn locate_own(&self, me: NodeId, untagged: KeyId) -> Option<StockId> {
         let has = |stock: &StockId| self.get(*stock, untagged).is_some();
         let inbound = StockId::holding(untagged, me)?;
-        let outbound = self.accounts.keys().take_while(|_| inbound.source == me);
+        let outbound = self.accounts.iter().map(|(stock, _)| stock).take_while(|_| inbound.source == me);
         let outbound = outbound.copied().filter(|stock| stock.source == me && !stock.is_for_guests());
         [inbound].into_iter().chain(outbound).find(has)
     }
@@ -30,7 +30,7 @@ impl Ledger {
 
     /// A slave is back, and may have had any of the present keys at another node.
     pub fn on_return(&mut self) {
-        self.accounts.values_mut().for_each(|account| account.before_return = account.complete_to);
+        self.accounts.iter_mut().for_each(|(_, account)| account.before_return = account.complete_to);
     }
 
     /// Whether a slave that has moved may have had this key at another of its homes.

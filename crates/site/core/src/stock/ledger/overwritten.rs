@@ -80,8 +80,8 @@ impl Overwritten {
         };
         let near = names.into_iter().filter(is_near);
         let has = load(near.filter_map(|name| Some((name.clone(), new(name)?.clone().into()))).collect());
-        for (stock, account) in had.accounts {
-            for (untagged, held) in account.entries.into_keys() {
+        for (stock, entries) in had.accounts.into_entries() {
+            for (untagged, held) in entries.into_keys() {
                 if may_be_issued(me, stock, &held)
                     && has.get(stock, untagged).is_none()
                     && is_skipped(stock, untagged.serial()..untagged.serial() + 1)

@@ -64,7 +64,7 @@ impl Ledger {
     /// At the destination.
     pub fn on_owner(&mut self, env: &Env, stock: StockId, claim: KeyClaim) {
         let KeyClaim { id, master, slave, revoked, .. } = claim;
-        let account = self.accounts.entry(stock).or_default();
+        let account = self.accounts.account(stock);
         let held = account.entries.get_mut(&id.untagged()).filter(|held| held.stored.issued.is_none());
         let Some(held) = held.filter(|_| master.len().max(slave.len()) <= MAX_NAME_BYTES) else { return };
         (held.stored.issued, held.stored.revoked) =
@@ -123,7 +123,7 @@ impl Ledger {
     pub fn on_owner_returned(&mut self, env: &mut Env, stock: StockId, claim: KeyClaim) {
         let (untagged, is_short) =
             (claim.id.untagged(), claim.master.len().max(claim.slave.len()) <= MAX_NAME_BYTES);
-        let account = self.accounts.entry(stock).or_default();
+        let account = self.accounts.account(stock);
         let Some(HeldKey { stored, .. }) = account.entries.get_mut(&untagged) else {
             return;
         };

@@ -16,9 +16,6 @@ use crate::{DamagedRecord, Grade, KeyId, MILLISECOND, Micros, NodeId, RecordKey,
 
 const KEYS_PER_STEP: usize = 1024;
 const STEP_SPACING: Micros = 3 * MILLISECOND;
-const PACKED_PER_STEP: usize = 32;
-/// As a node's.
-const TICK: Micros = 200 * MILLISECOND;
 const LEFT_ALONE: Micros = SECOND;
 /// A takeover loads those that are left. So once there are this many, they are left alone only for that long.
 const MANY_PAGES: (usize, Micros) = (128, 50 * MILLISECOND);
@@ -76,7 +73,7 @@ impl Preload {
     }
 
     pub fn discard(&mut self, mut ledger: Ledger) {
-        let keys = take(&mut ledger.accounts).into_values().flat_map(|account| account.entries.into_scrap());
+        let keys = take(&mut ledger.accounts).into_entries().flat_map(|(_, entries)| entries.into_scrap());
         let replies = take(&mut ledger.retries).into_scrap();
         let pads =
             take(&mut ledger.pads).into_iter().map(drop).chain(take(&mut ledger.deposits).into_scrap());
@@ -92,7 +89,7 @@ impl Preload {
                 let building = self.building.get_or_insert_with(Building::new);
                 building.age(now);
                 building.advance(me, records, KEYS_PER_STEP);
-                building.pack(now);
+                building.ledger.pack_idle_pages(now, Some(records));
             }
         }
         let has_more = !self.scrap.is_empty() || self.building.as_ref().is_some_and(Building::has_more);
@@ -132,7 +129,6 @@ struct Building {
     /// The pages that were last written since `aged_at`, and in the spell before.
     written: [BTreeSet<Page>; 2],
     aged_at: Option<Micros>,
-    next_tick: Micros,
     due: BTreeSet<Page>,
     damaged: Option<RecordKey>,
 }
@@ -182,14 +178,6 @@ impl Building {
                 keys += self.load(me, name, value);
             }
         }
-    }
-
-    fn pack(&mut self, now: Micros) {
-        if now >= self.next_tick {
-            self.next_tick = now + TICK;
-            self.ledger.age_pages();
-        }
-        self.ledger.pack(PACKED_PER_STEP);
     }
 
     fn load_logs(&mut self, me: NodeId, records: &Records) {

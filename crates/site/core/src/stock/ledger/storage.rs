@@ -6,11 +6,12 @@
 //!
 //! Release 0.4.0 reads no log. So until `finalise`, pages are rewritten at once.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 
+use super::HeldKey;
+use super::account::Accounts;
 use super::pages::{Details, Page, id_at, ids_of_page, page_of};
-use super::{Account, HeldKey};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::{AFTER_0_4, Place, StockId};
@@ -23,7 +24,6 @@ const LINES_KEPT: u64 = 8192;
 /// No turn rewrites more, so that no commit has a whole backlog's pages.
 const PAGES_PER_STEP: usize = 16;
 
-type Accounts = BTreeMap<StockId, Account>;
 pub(super) type PageId = (StockId, u64);
 
 /// By stock, each key's serial, and nothing more unless its page still holds it.
@@ -192,8 +192,10 @@ impl Storage {
         if !self.stale.remove(&page) {
             return false;
         }
-        let keys =
-            accounts.get(&stock).into_iter().flat_map(|account| account.entries.range(ids_of_page(number)));
+        let keys = accounts
+            .find_account(stock)
+            .into_iter()
+            .flat_map(|account| account.entries.range(ids_of_page(number)));
         let page =
             Page::of(keys.filter(|(_, held)| !held.has_own_record).map(|(id, held)| (*id, &held.stored)));
         match page.is_empty() {

@@ -1,23 +1,18 @@
-//! Decides when a key's changes are [stored](super::storage), and when an idle page is [packed](super::entries).
+//! Decides when a key's changes are [stored](super::storage).
 
 use super::key::Ties;
 use super::{Ledger, pages};
-use crate::KeyId;
 use crate::env::Env;
-use crate::journal::Record;
+use crate::journal::{Record, Records};
 use crate::wire::{AFTER_0_4, StockId};
+use crate::{KeyId, Micros};
 
 const KEYS_PER_LAZY_COMMIT: usize = 1024;
-/// One takes about 15 µs.
-const PACKED_PER_TURN: usize = 4;
-pub(super) const PACKED_PER_TICK: usize = 64;
 
 impl Ledger {
     /// Has the next commit store all that is known of a key, if it is here.
     pub(super) fn store_alone(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        if let Some(held) =
-            self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged))
-        {
+        if let Some(held) = self.accounts.get_mut(stock, untagged) {
             held.has_own_record |=
                 !env.config.topology.allows(AFTER_0_4) || !pages::can_hold(stock, untagged, &held.stored);
             if held.has_own_record {
@@ -69,20 +64,11 @@ impl Ledger {
             env.journal.hurry();
         }
         self.storage.rewrite_due(env, &self.accounts);
-        self.pack(PACKED_PER_TURN);
     }
 
-    /// Call on each tick.
-    pub(super) fn age_pages(&mut self) {
-        for (&stock, account) in &self.accounts {
-            self.to_pack.extend(account.entries.age().into_iter().map(|page| (stock, page)));
-        }
-    }
-
-    pub(super) fn pack(&mut self, most_pages: usize) {
-        for (stock, page) in self.to_pack.drain(..self.to_pack.len().min(most_pages)) {
-            self.accounts.get_mut(&stock).into_iter().for_each(|account| account.entries.pack(page));
-        }
+    /// Call on each poll, with the machine's copy of the records if it keeps one.
+    pub fn pack_idle_pages(&mut self, now: Micros, records: Option<&Records>) {
+        self.packing.step(now, &mut self.accounts, records);
     }
 }
 
@@ -181,6 +167,19 @@ mod tests {
         }
     }
 
+    #[test]
+    fn an_idle_page_is_in_memory_once_and_a_look_at_it_changes_nothing() {
+        let (mut env, mut ledger, mut disk) = (Env::for_tests(), Ledger::default(), Disk::new());
+        bind(&mut ledger, &mut env, 0..640);
+        (0..640).for_each(|n| issue(&mut ledger, &mut env, id_at(STOCK, n), Some(n as u8)));
+        ledger.store_all(&mut env);
+        commit(&mut env, &mut disk, &mut Preload::default());
+        let before = keys(&ledger);
+        (0..25).for_each(|tick| ledger.pack_idle_pages(tick * 200 * crate::MILLISECOND, Some(&disk)));
+        assert_eq!(disk.values().filter(|page| std::sync::Arc::strong_count(page) == 2).count(), 10);
+        assert_eq!(keys(&ledger), before);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -214,8 +213,10 @@ mod tests {
                             (keys(ledger), crate::encoding::encode(&Vec::from_iter(entries.map(HeldKey::unstored))))
                         };
                         let before = held(&ledger);
-                        (0..20).for_each(|_| ledger.age_pages());
-                        ledger.pack(usize::MAX);
+                        for _ in 0..20 {
+                            env.now += crate::SECOND;
+                            ledger.pack_idle_pages(env.now, Some(&disk).filter(|_| number % 2 == 0));
+                        }
                         prop_assert_eq!(before, held(&ledger));
                     }
                     9.. => {

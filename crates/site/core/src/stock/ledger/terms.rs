@@ -225,7 +225,7 @@ impl Ledger {
             let lower = |(name, count): (&AppName, &u32)| (name.clone(), first.of(name, name)[0].min(*count));
             Revocations::from(BTreeMap::from_iter(later.counts.iter().map(lower)))
         };
-        for (stock, account) in &mut self.accounts {
+        for (stock, account) in self.accounts.iter_mut() {
             let Some(upgrade) = &mut account.terms.upgrade else { continue };
             (upgrade.counts, account.first_expiry) = (lowered(&upgrade.counts).into(), 0);
             account.terms.store(env, *stock);
@@ -238,7 +238,7 @@ impl Ledger {
 
     /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
     pub fn on_old_disk(&mut self, env: &mut Env) {
-        for (stock, account) in &mut self.accounts {
+        for (stock, account) in self.accounts.iter_mut() {
             account.terms.rolled_back_at = account.holds_keys().then_some(env.now);
             if account.holds_keys() && !account.is_caught_up && stock.peer_of(env.me()).is_some() {
                 account.terms.is_from_old_disk = true;
@@ -326,7 +326,7 @@ impl Ledger {
     }
 
     pub(super) fn forget_upgrades(&mut self, env: &mut Env) {
-        for (stock, account) in &mut self.accounts {
+        for (stock, account) in self.accounts.iter_mut() {
             let is_whole = account.is_caught_up || stock.source == stock.destination;
             let is_over = |upgrade: &mut Upgrade| account.entries.range(..=upgrade.last_key).next().is_none();
             if is_whole && account.terms.upgrade.take_if(is_over).is_some() {
