@@ -20,7 +20,7 @@ impl Machine {
         }
         self.parts.disk.review_overwritten(port);
         let mut extents = Vec::from_iter(self.parts.disk.overwritten.extents());
-        extents.extend(self.stopped_ledger().map(Ledger::extents).unwrap_or_default());
+        extents.extend(self.stopped_ledger().map(|it| it.accounts.extents()).unwrap_or_default());
         if extents.is_empty() {
             return;
         }
@@ -69,7 +69,7 @@ impl Machine {
             }
             (Leftovers::Skipped(stock, ranges), _) => {
                 let offer = self.parts.disk.overwritten.leftovers(stock, &ranges);
-                let offer = offer.or_else(|| self.stopped_ledger()?.leftovers(me, stock, &ranges));
+                let offer = offer.or_else(|| self.stopped_ledger()?.accounts.leftovers(me, stock, &ranges));
                 Vec::from_iter(offer.map(|it| Leftovers::Keys(stock, it.keys, it.end)))
             }
             (Leftovers::Keys(stock, keys, end), Some(node)) => {

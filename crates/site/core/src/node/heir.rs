@@ -47,7 +47,7 @@ impl Node {
     }
 
     pub(crate) fn has_mask_at(&self, heir: NodeId) -> bool {
-        self.stocks.common.ledger.has_mask_at(&self.env, heir)
+        self.stocks.common.ledger.renewal.has_mask_at(&self.env, heir)
     }
 
     /// After the loss of its disk and its recorder's, only keepers have some.

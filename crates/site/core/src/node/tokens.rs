@@ -75,7 +75,7 @@ impl Node {
                 Some(Cursor::Own(from)) => {
                     let (facts, rest) = self.page_of_facts(&from, Some(&left.iter().cloned().collect()))?;
                     page.extend(facts, &left, |place, deed| {
-                        match self.stocks.common.ledger.is_withdrawn(place) {
+                        match self.stocks.common.ledger.accounts.is_withdrawn(place) {
                             true => deed.ended(),
                             false => deed,
                         }

@@ -95,7 +95,7 @@ impl Overdue {
     pub fn on_served(&mut self, env: &Env, stocks: &Stocks, served: &Served) {
         let ledger = &stocks.common.ledger;
         if let Some((id, _)) = served.keys.last().filter(|_| !self.0.is_empty())
-            && let Some(stock) = ledger.locate(env.me(), id.untagged())
+            && let Some(stock) = ledger.accounts.locate(env.me(), id.untagged())
             && let Some(issued) =
                 ledger.get(stock, id.untagged()).and_then(|held| held.stored.issued.as_ref())
             && let Some(pair) = self.0.get_mut(&[issued.master.clone(), issued.slave.clone()])
@@ -117,8 +117,9 @@ impl Overdue {
 fn are_whole(env: &Env, stocks: &Stocks, ids: &[KeyId]) -> bool {
     let ledger = &stocks.common.ledger;
     ids.iter().map(|id| id.untagged()).all(|id| {
-        let stock = ledger.locate(env.me(), id).filter(|stock| !ledger.expires_soon(*stock, id));
+        let stock =
+            ledger.accounts.locate(env.me(), id).filter(|stock| !ledger.sweeps.expires_soon(*stock, id));
         stock.and_then(|stock| ledger.get(stock, id)).is_some_and(|held| held.stored.key.is_some())
-            && ledger.time_left(env, id).is_some_and(|left| left >= SECOND)
+            && ledger.accounts.time_left(env, id).is_some_and(|left| left >= SECOND)
     })
 }

@@ -61,7 +61,7 @@ impl Common {
         let last = self.last_id(env, order).filter(|_| self.serials.has(count))?;
         let new = |_| KeyId::new(self.serials.take(), stock.source, stock.grade);
         let ids = Vec::from_iter((0..count).map(new));
-        ids.iter().all(|id| *id > last && self.ledger.is_vacant(stock, *id)).then_some(ids)
+        ids.iter().all(|id| *id > last && self.ledger.accounts.is_vacant(stock, *id)).then_some(ids)
     }
 
     /// Whether the pair's other orders have used the room that this one had.
@@ -78,7 +78,7 @@ impl Common {
             return self.keepers.on_filled(env.now, number, (stock, ids), single_path);
         }
         let served = self.ledger.issue(env, &order.request, &ids);
-        ids.iter().for_each(|id| self.ledger.tell_owner(env.now, stock, *id));
+        ids.iter().for_each(|id| self.ledger.accounts.tell_owner(env.now, stock, *id));
         self.events.push_back(StockEvent::Filled(order, ids, served));
     }
 

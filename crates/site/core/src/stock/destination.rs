@@ -27,7 +27,7 @@ fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(
     let Some(&(last, _)) = offered.last() else { return };
     let mut keys = Vec::new();
     for (id, stored) in offered {
-        match stored.filter(|_| common.ledger.is_vacant(shared.id, id)) {
+        match stored.filter(|_| common.ledger.accounts.is_vacant(shared.id, id)) {
             Some(stored) => keys.push((id, stored)),
             None => shared.send(LedgerMessage::Finished(vec![id])),
         }

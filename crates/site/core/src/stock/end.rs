@@ -265,7 +265,7 @@ impl End {
         for id in self.bequest.drain(self.bequest.len().saturating_sub(most)..) {
             // One that was pledged too is this run's already.
             let is_untouched = ledger.get(self.shared.id, id).is_some_and(|held| held.state == State::Loaded);
-            if is_untouched && let Some(stored) = ledger.inherit(self.shared.id, id) {
+            if is_untouched && let Some(stored) = ledger.accounts.inherit(self.shared.id, id) {
                 source.ready.inherit(now, id, stored);
             }
         }
@@ -345,7 +345,7 @@ impl End {
         shared.pool.expire(env, &mut shared.channel);
         if in_use
             || env.now < shared.channel.liveness.last_sign() + IDLE_LIMIT
-            || ledger.holds_keys(shared.id)
+            || ledger.accounts.holds_keys(shared.id)
         {
             return true;
         }

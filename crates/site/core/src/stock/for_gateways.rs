@@ -8,12 +8,12 @@ impl Stocks {
     pub fn glance(&self, env: &Env, [master, slave]: &[AppName; 2], ids: &[KeyId]) -> Glance {
         let ledger = &self.common.ledger;
         let unfinished = |id: &KeyId| {
-            let stored = &ledger.get(ledger.locate(env.me(), id.untagged())?, id.untagged())?.stored;
+            let stored = &ledger.get(ledger.accounts.locate(env.me(), id.untagged())?, id.untagged())?.stored;
             let is_pairs = stored.issued.as_ref().map(|key| (&key.master, &key.slave) == (master, slave));
             let is_alive = stored.dropped.is_none() && !stored.is_revoked(env);
             (is_alive && is_pairs != Some(false)).then(|| UnfinishedKey {
                 id: *id,
-                time_left: ledger.time_left(env, id.untagged()),
+                time_left: ledger.accounts.time_left(env, id.untagged()),
                 bytes: is_pairs.and_then(|_| stored.key.clone()),
             })
         };
@@ -28,7 +28,8 @@ impl Stocks {
     pub fn give_up(&mut self, env: &mut Env, [master, slave]: &[AppName; 2], ids: &[KeyId]) {
         let ledger = &mut self.common.ledger;
         for id in ids {
-            if let Some(stock) = ledger.locate_own(env.me(), id.untagged()).filter(|it| it.source == env.me())
+            if let Some(stock) =
+                ledger.accounts.locate_own(env.me(), id.untagged()).filter(|it| it.source == env.me())
                 && let Some(held) = ledger.get(stock, id.untagged())
                 && let Some(key) = &held.stored.issued
                 && (key.id, &key.master, &key.slave, key.retry) == (*id, master, slave, None)

@@ -27,7 +27,7 @@ impl Stocks {
     /// Reports of collected keys come late, so a pair is refused only on a count made since it asked.
     pub fn check_quota(&mut self, env: &mut Env, order: &Order) -> Quota {
         let (ledger, stock) = (&mut self.common.ledger, order.request.stock_at(env.me()));
-        if ledger.is_full(stock) {
+        if ledger.accounts.is_full(stock) {
             return Quota::Full;
         }
         ledger.pairs.follow_moves(env, &order.request);
@@ -52,7 +52,7 @@ impl Stocks {
         match awaited {
             Some(true) => Quota::Recounting,
             Some(false) => Quota::Unanswered,
-            None if ledger.is_finishing_reported(env) => Quota::Recounting,
+            None if ledger.sweeps.is_finishing_reported(env) => Quota::Recounting,
             None => {
                 ledger.pairs.on_refused(env, &order.request);
                 Quota::Full

@@ -40,15 +40,15 @@ impl Stocks {
         self.common.ledger.on_stray_asked(&claim);
         self.common.take_early_visits(env, id.untagged());
         let is_heirloom = self.awaits_heirloom(env, &claim);
-        if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
+        if let Some(place) = self.common.ledger.accounts.locate(env.me(), id.untagged()) {
             return self.examine(env, request, place, &claim);
         }
-        if self.common.ledger.awaits_pads((inbound, id.untagged())) {
+        if self.common.ledger.parked.awaits_pads((inbound, id.untagged())) {
             self.ask_for(env, inbound, id.untagged(), !refuse_single_path);
             return Finding::Unsure(WaitingFor::Recovery);
         }
         let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at)
-            || self.common.ledger.is_on_offer(env, (inbound, id.untagged()));
+            || self.common.ledger.accounts.is_on_offer(env, (inbound, id.untagged()));
         match self.seek_at_former_homes(env, claim, is_heirloom) {
             Denied::NotFound | Denied::Refused(_) if is_heirloom => Finding::Unsure(WaitingFor::Recovery),
             Denied::NotFound if may_come => Finding::Unsure(WaitingFor::Recovery),
@@ -78,7 +78,7 @@ impl Stocks {
             true => self.common.seeker.check_claim(claim),
             false if !is_for_slaves_home => Err(Denied::WrongPair),
             false if !is_whole || planted::has(Bug::WrongPair) => Ok(()),
-            false => ledger.check_claim(env, place, claim),
+            false => ledger.accounts.check_claim(env, place, claim),
         };
         if let Err(denied) = claimed {
             return Finding::Denied(denied);

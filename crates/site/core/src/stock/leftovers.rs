@@ -30,7 +30,10 @@ impl Stocks {
         if stock.is_for_guests() || !is_within && stock.peer_of(env.me()).is_none() {
             return;
         }
-        records.iter().take(1).for_each(|(first, _)| ledger.on_offered(env, stock, first.serial()..below));
+        records
+            .iter()
+            .take(1)
+            .for_each(|(first, _)| ledger.accounts.on_offered(env, stock, first.serial()..below));
         if !serials.is_leased() {
             return;
         }
@@ -48,14 +51,14 @@ impl Stocks {
             let stored = journal::decode::<StoredKey>(record.expose()).filter(|it| it.key.is_some());
             let Some(stored) = stored else { break };
             let Some(has_ended) = ledger.has_leftover_ended(env, (stock, untagged), &stored) else { break };
-            let has_room = ledger.make_room(env, serials, (stock, untagged));
+            let has_room = ledger.accounts.make_room(env, serials, (stock, untagged));
             if has_ended || !has_room {
                 // Lower keys that are yet to be entered need their range.
                 if offered.is_empty() {
                     ledger.account(stock).unskip(env, stock, untagged);
                     // Everything above the highest ID counts as skipped, so the copy would send it again.
                     if has_room {
-                        ledger.on_entered_below(env, stock, untagged.serial() + 1);
+                        ledger.accounts.on_entered_below(env, stock, untagged.serial() + 1);
                     }
                 }
             } else if peer.is_none() {
@@ -81,12 +84,12 @@ pub(super) fn on_found(
     below: u64,
 ) {
     let Common { ledger, serials, .. } = common;
-    ids.iter().take(1).for_each(|first| ledger.on_offered(env, shared.id, first.serial()..below));
+    ids.iter().take(1).for_each(|first| ledger.accounts.on_offered(env, shared.id, first.serial()..below));
     ids.truncate(LEFTOVERS_AT_ONCE);
     ids.retain(|untagged| shared.id.source != env.me() || !restoring.offered.contains_key(untagged));
     ids.retain(|&untagged| {
-        let has_room =
-            ledger.has_room_to_await(shared.id) && ledger.make_room(env, serials, (shared.id, untagged));
+        let has_room = ledger.accounts.has_room_to_await(shared.id)
+            && ledger.accounts.make_room(env, serials, (shared.id, untagged));
         if has_room {
             ledger.restore(env, shared.id, untagged, StoredKey::default());
         }
@@ -103,7 +106,7 @@ pub(super) fn on_awaited(
     ids: &[KeyId],
 ) {
     for (untagged, stored) in std::mem::take(&mut restoring.offered) {
-        if ids.contains(&untagged) && ledger.make_room(env, serials, (stock, untagged)) {
+        if ids.contains(&untagged) && ledger.accounts.make_room(env, serials, (stock, untagged)) {
             restoring.owe(untagged, stored.stage.is_handed_over());
             ledger.enter_leftover(env, stock, untagged, stored);
         } else {

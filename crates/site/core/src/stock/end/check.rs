@@ -16,9 +16,10 @@ impl End {
         use CheckMessage::*;
         let (common, shared) = (&mut *cx.common, &mut self.shared);
         match (message, &mut self.source) {
-            (Check(asked_at), None) => {
-                shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
-            }
+            (Check(asked_at), None) => shared.send(Checked(
+                asked_at,
+                common.ledger.accounts.highest_serial(shared.id.source).unwrap_or(0),
+            )),
             (Checked(asked_at, highest), Some(source)) => {
                 source.check.on_answer(asked_at);
                 common.serials.on_bound_at_peer(highest);

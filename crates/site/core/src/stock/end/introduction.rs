@@ -22,7 +22,7 @@ impl End {
         shared.shipping.on_booked(cx.env, cx.carrier, &mut shared.channel, ticket, levels);
         // Neither end then has a key that the other must hear of before a later one is bound.
         let is_blank = hello.secrets.is_empty()
-            && !cx.common.ledger.holds_keys(shared.id)
+            && !cx.common.ledger.accounts.holds_keys(shared.id)
             && !cx.common.ledger.parked.has_any_of(shared.id)
             && !cx.env.tenure.disk_may_be_old();
         if is_blank

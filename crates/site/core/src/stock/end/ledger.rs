@@ -52,7 +52,7 @@ impl End {
             (Whose(ids), None) => ids
                 .into_iter()
                 .take(CLAIMS_PER_MESSAGE)
-                .for_each(|id| _ = common.ledger.tell_owner_again(shared.id, id)),
+                .for_each(|id| _ = common.ledger.accounts.tell_owner_again(shared.id, id)),
             (Skipped(ranges), _) => {
                 if let Some(comparison) = &self.ledger_sync.comparison {
                     comparison.on_skipped(env, &mut common.ledger, shared, &ranges);

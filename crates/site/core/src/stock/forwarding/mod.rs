@@ -408,7 +408,7 @@ impl Seeker {
         };
         let visit = self.visits.get(id).cloned().unwrap_or_default();
         if (from == env.me() || holders(env, history, guests.source).contains(&from))
-            && ledger.locate(env.me(), id).is_none()
+            && ledger.accounts.locate(env.me(), id).is_none()
             && !visit.is_finished
         {
             *arrived = Some(history.earlier.len());
@@ -443,7 +443,7 @@ impl Seeker {
 
     /// Notes each guest that has been sent or read.
     pub fn take_news(&mut self, env: &mut Env, ledger: &mut Ledger) {
-        let sent = ledger.take_guests_sent().into_iter().map(|id| (id, None));
+        let sent = ledger.accounts.take_guests_sent().into_iter().map(|id| (id, None));
         for (id, read) in sent.chain(ledger.guests_read.drain(..).map(|(id, token)| (id, Some(token)))) {
             let Some(promise) = self.promises.get(&id) else { continue };
             self.visits.update(env, &promise.claim, |visit| {
@@ -477,7 +477,7 @@ pub(super) fn sight(
         return absence(env, ledger, serials, history, claim.id);
     };
     let held = ledger.get(stock, untagged).filter(|held| held.stored.key.is_some())?;
-    let claimed = ledger.check_claim(env, stock, claim);
+    let claimed = ledger.accounts.check_claim(env, stock, claim);
     if claimed == Err(Denied::WrongPair) {
         Some(Sighting::WrongPair)
     } else if claimed.is_err() || held.stored.stage.is_closed_to(claim.retry) {
@@ -502,13 +502,14 @@ pub(super) fn sight(
 
 /// That of a key which this node has. For any other, this node if it would have the key were it its destination.
 pub(super) fn destination_of(env: &Env, ledger: &Ledger, untagged: KeyId) -> Option<NodeId> {
-    let inbound = StockId::holding(untagged, env.me()).filter(|stock| ledger.would_hold(*stock, untagged));
-    ledger.locate_own(env.me(), untagged).or(inbound).map(|stock| stock.destination)
+    let inbound =
+        StockId::holding(untagged, env.me()).filter(|stock| ledger.accounts.would_hold(*stock, untagged));
+    ledger.accounts.locate_own(env.me(), untagged).or(inbound).map(|stock| stock.destination)
 }
 
 /// So that a guest ends with its key, whatever the new home's setting.
 pub(super) fn tell_time_left(env: &Env, ledger: &Ledger, shared: &mut Shared, untagged: KeyId) {
-    if let Some(left) = ledger.time_left(env, untagged) {
+    if let Some(left) = ledger.accounts.time_left(env, untagged) {
         shared.send(ForwardingMessage::Lasts(untagged, left));
     }
 }

@@ -1,6 +1,6 @@
 //! Decides whether a key is the one that a slave has named.
 
-use super::{HeldKey, Ledger};
+use super::{Accounts, HeldKey};
 use crate::Denied;
 use crate::env::Env;
 use crate::wire::{KeyClaim, StockId};
@@ -8,7 +8,7 @@ use crate::wire::{KeyClaim, StockId};
 /// The keys of this many of a name's earlier holders are known as such. Older ones pass for another pair's.
 const EARLIER_HOLDERS: u32 = 7;
 
-impl Ledger {
+impl Accounts {
     /// Whether the key is whole, may have been issued, and has the tag of the present holders of this pair's names.
     pub fn check_claim(&self, env: &Env, stock: StockId, claim: &KeyClaim) -> Result<(), Denied> {
         let is_issued =
@@ -18,7 +18,7 @@ impl Ledger {
         let down_from = |count: u32| (count.saturating_sub(EARLIER_HOLDERS)..=count).rev();
         let is_nameless = held.stored.issued.as_ref().is_some_and(|it| it.id == *id && it.slave.is_empty())
             && held.stored.stage.is_read();
-        let issued_at = match self.accounts[&stock].terms.counts_at_upgrade(*id, master, slave) {
+        let issued_at = match self[&stock].terms.counts_at_upgrade(*id, master, slave) {
             // It has no pair or tag key, and is closed to all but one token. That names its caller, unless a peer sends it.
             Some(counts) if is_nameless && env.config.moves.of(slave).is_none() => Some(counts),
             Some(counts) => tag_key.confirms(claim, [0; 2]).then_some(counts),

@@ -18,7 +18,7 @@ const PASSED_PER_ANSWER: usize = 1 << 17;
 
 /// What sources have left beside their keys.
 #[derive(Default)]
-pub(super) struct Deposits {
+pub(crate) struct Deposits {
     beside: BTreeMap<Place, Deposit>,
     /// For each source, above the serial of every key that it has left one for.
     ends: BTreeMap<NodeId, u64>,
@@ -38,6 +38,43 @@ impl Deposits {
     pub fn into_scrap(self) -> impl Iterator<Item = ()> {
         self.beside.into_iter().map(drop)
     }
+
+    pub fn has_deposit(&self, beside: Place) -> bool {
+        self.beside.contains_key(&beside)
+    }
+
+    pub(super) fn erase_deposit(&mut self, env: &mut Env, beside @ (stock, id): Place) {
+        if self.beside.remove(&beside).is_some() {
+            env.journal.delete(Record::Deposit(stock, id));
+        }
+    }
+
+    /// As many as go in one message, and where the rest begin. Those of keys below the `floor` are left out.
+    pub fn deposits_of(
+        &self,
+        me: NodeId,
+        source: NodeId,
+        from: Option<Place>,
+        floor: u64,
+    ) -> (Vec<Deposit>, Option<Place>) {
+        if self.ends.get(&source).is_none_or(|end| *end <= floor) {
+            return (Vec::new(), None);
+        }
+        let first =
+            Grade::all().map(|grade| (StockId { source, destination: me, grade }, KeyId::default())).min();
+        let all = self.beside.range((first.max(from).map_or(Unbounded, Included), Unbounded));
+        let (mut deposits, mut bytes) = (Vec::new(), 0);
+        for (seen, (beside, deposit)) in all.take_while(|(beside, _)| beside.0.source == source).enumerate() {
+            if bytes >= ANSWER_BYTES[usize::from(from.is_some())] || seen >= PASSED_PER_ANSWER {
+                return (deposits, Some(*beside));
+            }
+            if deposit.of.1.serial() >= floor {
+                bytes += size_of::<Place>() + deposit.deed.len();
+                deposits.push(deposit.clone());
+            }
+        }
+        (deposits, None)
+    }
 }
 
 impl Ledger {
@@ -56,43 +93,6 @@ impl Ledger {
         self.pads.contains_key(&pad) || self.parked.has_any_of(pad.0)
     }
 
-    pub fn has_deposit(&self, beside: Place) -> bool {
-        self.deposits.beside.contains_key(&beside)
-    }
-
-    pub(super) fn erase_deposit(&mut self, env: &mut Env, beside @ (stock, id): Place) {
-        if self.deposits.beside.remove(&beside).is_some() {
-            env.journal.delete(Record::Deposit(stock, id));
-        }
-    }
-
-    /// As many as go in one message, and where the rest begin. Those of keys below the `floor` are left out.
-    pub fn deposits_of(
-        &self,
-        me: NodeId,
-        source: NodeId,
-        from: Option<Place>,
-        floor: u64,
-    ) -> (Vec<Deposit>, Option<Place>) {
-        if self.deposits.ends.get(&source).is_none_or(|end| *end <= floor) {
-            return (Vec::new(), None);
-        }
-        let first =
-            Grade::all().map(|grade| (StockId { source, destination: me, grade }, KeyId::default())).min();
-        let all = self.deposits.beside.range((first.max(from).map_or(Unbounded, Included), Unbounded));
-        let (mut deposits, mut bytes) = (Vec::new(), 0);
-        for (seen, (beside, deposit)) in all.take_while(|(beside, _)| beside.0.source == source).enumerate() {
-            if bytes >= ANSWER_BYTES[usize::from(from.is_some())] || seen >= PASSED_PER_ANSWER {
-                return (deposits, Some(*beside));
-            }
-            if deposit.of.1.serial() >= floor {
-                bytes += size_of::<Place>() + deposit.deed.len();
-                deposits.push(deposit.clone());
-            }
-        }
-        (deposits, None)
-    }
-
     /// A deposit is not kept up to date, so it counts only if neither the disk nor the recorder has said as much.
     pub fn reclaim(&mut self, env: &mut Env, place @ (stock, untagged): Place, deed: Deed) {
         let held = self.get(stock, untagged).map(|held| &held.stored);
@@ -100,12 +100,12 @@ impl Ledger {
             (Some(wrap), parked) => {
                 held.is_none_or(|held| held.issued.is_none())
                     && parked.is_none_or(|parked| parked.former_pads.len() < wrap.former_pads.len())
-                    && !wrap.pads.iter().any(|pad| self.is_gone(env, *pad))
+                    && !wrap.pads.iter().any(|pad| self.accounts.is_gone(env, *pad))
             }
             (None, _) => {
                 held.is_none_or(|held| held.call().is_none())
                     && !self.parked.has(place)
-                    && !self.is_gone(env, place)
+                    && !self.accounts.is_gone(env, place)
             }
         };
         if is_news {

@@ -5,10 +5,26 @@
 //! told to try again.
 
 use super::key::Dropped;
-use super::{HeldKey, Ledger, Promise};
+use super::{Accounts, HeldKey, Ledger, Promise};
 use crate::KeyId;
 use crate::env::Env;
 use crate::wire::StockId;
+
+impl Accounts {
+    pub fn take_drops(&mut self, stock: StockId) -> Vec<(KeyId, u64, bool)> {
+        let untold = std::mem::take(&mut self.account(stock).untold_drops);
+        let word = |untagged| {
+            let stored = &self.get(stock, untagged)?.stored;
+            Some((untagged, stored.dropped?.after_s, stored.stage.may_be_delivered()))
+        };
+        untold.into_iter().filter_map(word).collect()
+    }
+
+    /// A key that is sent again must be kept for this long, or it would be dropped and sent over and over.
+    pub fn longest_lifetime_s(&mut self, stock: StockId) -> u64 {
+        self.account(stock).terms.longest_since(0)
+    }
+}
 
 impl Ledger {
     pub(super) fn drop_bytes(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
@@ -24,20 +40,6 @@ impl Ledger {
         }
     }
 
-    pub fn take_drops(&mut self, stock: StockId) -> Vec<(KeyId, u64, bool)> {
-        let untold = std::mem::take(&mut self.account(stock).untold_drops);
-        let word = |untagged| {
-            let stored = &self.get(stock, untagged)?.stored;
-            Some((untagged, stored.dropped?.after_s, stored.stage.may_be_delivered()))
-        };
-        untold.into_iter().filter_map(word).collect()
-    }
-
-    /// A key that is sent again must be kept for this long, or it would be dropped and sent over and over.
-    pub fn longest_lifetime_s(&mut self, stock: StockId) -> u64 {
-        self.account(stock).terms.longest_since(0)
-    }
-
     /// At the source, for a key that it holds. Returns whether that is to be sent again.
     pub fn on_dropped(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, after_s: u64) -> bool {
         let lasts = |held: &HeldKey| match held.stored.promise {
@@ -50,7 +52,7 @@ impl Ledger {
         };
         let lasts = self.get(stock, untagged).is_some_and(lasts);
         if !lasts {
-            self.expire_soon(env, stock, untagged);
+            self.sweeps.expire_soon(env, stock, untagged);
         }
         lasts
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
 
 use super::reconcile::STEP_SPACING;
-use super::{Ending, HeldKey, Ledger, Promise};
+use super::{Accounts, Ending, HeldKey, Ledger, Promise};
 use crate::env::Env;
 use crate::journal::{Pending, Stored};
 use crate::wire::StockId;
@@ -30,7 +30,7 @@ struct Place {
 
 /// The accounts take turns.
 #[derive(Default)]
-pub(super) struct Sweeps {
+pub(crate) struct Sweeps {
     places: VecDeque<Place>,
     /// Keys that their destinations have finished go first, so that none is taken to have expired.
     reported_until: Micros,
@@ -57,6 +57,33 @@ impl Sweeps {
         !self.expired.is_empty()
             || self.withdrawn.front().is_some_and(|first| env.journal.is_done(first))
             || !self.places.is_empty() && env.journal.is_over(&self.commit)
+    }
+
+    /// A comparison has left keys for its next step that the other node has finished.
+    pub fn on_more_to_finish(&mut self, env: &Env) {
+        self.reported_until = env.now + NEXT_STEP_WITHIN;
+    }
+
+    pub(super) fn expire_soon(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        self.expired.insert((stock, untagged));
+        env.wake_at(self.next_step.max(env.now + 1));
+    }
+
+    pub fn expires_soon(&self, stock: StockId, untagged: KeyId) -> bool {
+        self.expired.contains(&(stock, untagged))
+    }
+
+    /// Until then, quotas count keys that have been collected.
+    pub fn is_finishing_reported(&self, env: &mut Env) -> bool {
+        !env.reached(self.reported_until)
+    }
+}
+
+impl Accounts {
+    /// How long this node's own copy of the key has left, if it has one.
+    pub fn time_left(&self, env: &Env, untagged: KeyId) -> Option<Micros> {
+        let stock = self.locate_own(env.me(), untagged)?;
+        Some(self[&stock].terms.expiry(self.get(stock, untagged)?).saturating_sub(env.now))
     }
 }
 
@@ -91,7 +118,7 @@ impl Ledger {
     /// Runs about once a second.
     pub fn expire(&mut self, env: &mut Env) {
         self.begin_sweeps(env);
-        self.forget_upgrades(env);
+        self.accounts.forget_upgrades(env);
         self.read.forget_idle_pairs();
         self.strays.expire(env);
         self.pairs.expire(env);
@@ -110,37 +137,12 @@ impl Ledger {
         self.begin_sweeps(env);
     }
 
-    /// A comparison has left keys for its next step that the other node has finished.
-    pub fn on_more_to_finish(&mut self, env: &Env) {
-        self.sweeps.reported_until = env.now + NEXT_STEP_WITHIN;
-    }
-
-    pub(super) fn expire_soon(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        self.sweeps.expired.insert((stock, untagged));
-        env.wake_at(self.sweeps.next_step.max(env.now + 1));
-    }
-
-    pub fn expires_soon(&self, stock: StockId, untagged: KeyId) -> bool {
-        self.sweeps.expired.contains(&(stock, untagged))
-    }
-
-    /// How long this node's own copy of the key has left, if it has one.
-    pub fn time_left(&self, env: &Env, untagged: KeyId) -> Option<Micros> {
-        let stock = self.locate_own(env.me(), untagged)?;
-        Some(self.accounts[&stock].terms.expiry(self.get(stock, untagged)?).saturating_sub(env.now))
-    }
-
-    /// Until then, quotas count keys that have been collected.
-    pub fn is_finishing_reported(&self, env: &mut Env) -> bool {
-        !env.reached(self.sweeps.reported_until)
-    }
-
     /// Takes a step if one is due. Returns the stocks in which it has ended keys.
     pub fn sweep(&mut self, env: &mut Env) -> Vec<StockId> {
         self.commit_in_parts(env);
         let (mut stocks, mut seen, mut ended) = (Vec::new(), 0, 0);
         if !self.sweeps.has_steps(env)
-            || self.is_finishing_reported(env)
+            || self.sweeps.is_finishing_reported(env)
             || !env.reached(self.sweeps.next_step)
         {
             return stocks;
@@ -171,7 +173,7 @@ impl Ledger {
         {
             let (stock, mut due, mut newly_revoked) = (place.stock, Vec::new(), Vec::new());
             let sources_turn_ends = self.sweeps.revoked_at.max(env.started_at) + SOURCES_TURN;
-            let may_be_behind = self.may_be_behind(env, stock);
+            let may_be_behind = self.accounts.may_be_behind(env, stock);
             let (begun_at, account) = (self.sweeps.begun_at, self.account(stock));
             let mut rest = account.entries.range((place.after, Unbounded));
             while seen < SEEN_PER_STEP
@@ -252,7 +254,7 @@ impl Ledger {
         let Some(held @ HeldKey { stored, .. }) = self.get(stock, untagged) else { return };
         let peer = stock.peer_of(env.me());
         // An old disk cannot tell whether the slave has had the key.
-        let may_be_behind = self.may_be_behind(env, stock);
+        let may_be_behind = self.accounts.may_be_behind(env, stock);
         let is_sources_to_end = stored.dropped.is_none()
             && (may_be_behind || !stored.is_revoked(env))
             && !env.is_retired(stock.source);

@@ -11,8 +11,12 @@ use crate::wire::StockId;
 
 impl Ledger {
     pub fn all_deposits_of(&self, me: NodeId, source: NodeId) -> Vec<Deposit> {
-        let next = |(_, rest): &(_, Option<_>)| rest.map(|from| self.deposits_of(me, source, Some(from), 0));
-        successors(Some(self.deposits_of(me, source, None, 0)), next).flat_map(|(page, _)| page).collect()
+        let next = |(_, rest): &(_, Option<_>)| {
+            rest.map(|from| self.deposits.deposits_of(me, source, Some(from), 0))
+        };
+        successors(Some(self.deposits.deposits_of(me, source, None, 0)), next)
+            .flat_map(|(page, _)| page)
+            .collect()
     }
 
     /// None says whether its stock is in step.

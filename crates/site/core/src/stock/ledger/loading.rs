@@ -7,11 +7,26 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use super::storage::Log;
-use super::{HeldKey, Ledger, Promise, State, StoredKey, pages};
+use super::{Accounts, HeldKey, Ledger, Promise, State, StoredKey, pages};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
 use crate::{KeyId, NodeId};
+
+impl Accounts {
+    /// Leaves a ready key of this source as a run that started from the disk would find it.
+    pub fn take_as_issued(&mut self, stock: StockId, untagged: KeyId) {
+        if let Some(held) = self.account(stock).remove(untagged, true) {
+            self.account(stock).insert(untagged, HeldKey { state: State::Loaded, ..held }, true);
+        }
+    }
+
+    /// Those that this node shares with another.
+    pub fn stocks_with_keys(&self, me: NodeId) -> impl Iterator<Item = StockId> {
+        let holding = self.iter().filter(|(_, account)| account.holds_keys());
+        holding.map(|(stock, _)| *stock).filter(move |stock| stock.peer_of(me).is_some())
+    }
+}
 
 impl Ledger {
     pub(super) fn load(
@@ -92,13 +107,6 @@ impl Ledger {
         Ok(())
     }
 
-    /// Leaves a ready key of this source as a run that started from the disk would find it.
-    pub fn take_as_issued(&mut self, stock: StockId, untagged: KeyId) {
-        if let Some(held) = self.account(stock).remove(untagged, true) {
-            self.account(stock).insert(untagged, HeldKey { state: State::Loaded, ..held }, true);
-        }
-    }
-
     /// Returns how many keys there were.
     pub(super) fn unload(&mut self, me: NodeId, stock: StockId, ids: (Bound<KeyId>, Bound<KeyId>)) -> usize {
         let [first, last] = [ids.0, ids.1].map(|bound| bound.map(|id| (stock, id)));
@@ -142,12 +150,6 @@ impl Ledger {
         self.fix_floors(env);
         self.review_deeds(env, None);
         self.follow_strays(env);
-    }
-
-    /// Those that this node shares with another.
-    pub fn stocks_with_keys(&self, me: NodeId) -> impl Iterator<Item = StockId> {
-        let holding = self.accounts.iter().filter(|(_, account)| account.holds_keys());
-        holding.map(|(stock, _)| *stock).filter(move |stock| stock.peer_of(me).is_some())
     }
 
     pub(super) fn apply_counts_at_upgrade(&mut self, me: NodeId) {

@@ -1,12 +1,12 @@
 //! Finds the keys of slaves that have moved, which need not be in the stock that their IDs name.
 
-use super::Ledger;
 use super::key::Call;
+use super::{Accounts, Ledger};
 use crate::env::Env;
 use crate::wire::StockId;
 use crate::{KeyId, NodeId};
 
-impl Ledger {
+impl Accounts {
     /// Where `me` has the key: as a guest, as its destination or as its source.
     pub fn locate(&self, me: NodeId, untagged: KeyId) -> Option<StockId> {
         let has = |stock: &StockId| self.get(*stock, untagged).is_some();
@@ -17,7 +17,7 @@ impl Ledger {
     pub fn locate_own(&self, me: NodeId, untagged: KeyId) -> Option<StockId> {
         let has = |stock: &StockId| self.get(*stock, untagged).is_some();
         let inbound = StockId::holding(untagged, me)?;
-        let outbound = self.accounts.iter().map(|(stock, _)| stock).take_while(|_| inbound.source == me);
+        let outbound = self.iter().map(|(stock, _)| stock).take_while(|_| inbound.source == me);
         let outbound = outbound.copied().filter(|stock| stock.source == me && !stock.is_for_guests());
         [inbound].into_iter().chain(outbound).find(has)
     }
@@ -30,7 +30,7 @@ impl Ledger {
 
     /// A slave is back, and may have had any of the present keys at another node.
     pub fn on_return(&mut self) {
-        self.accounts.iter_mut().for_each(|(_, account)| account.before_return = account.complete_to);
+        self.iter_mut().for_each(|(_, account)| account.before_return = account.complete_to);
     }
 
     /// Whether a slave that has moved may have had this key at another of its homes.
@@ -41,15 +41,17 @@ impl Ledger {
                 && self.find_account(stock).is_some_and(|account| untagged <= account.before_return)
     }
 
+    /// The highest serial number of this source's that has been entered.
+    pub fn highest_serial(&self, source: NodeId) -> Option<u64> {
+        let accounts = self.iter().filter(|(stock, _)| stock.source == source);
+        accounts.map(|(_, account)| account.complete_to.serial()).max()
+    }
+}
+
+impl Ledger {
     /// The last that this node has given for a call that it knows. It has none while the call waits to be filled.
     pub fn last_id_of(&self, call: Call) -> Option<Option<KeyId>> {
         self.retries.keys_of(call).map(|(_, ids)| ids.last().copied())
-    }
-
-    /// The highest serial number of this source's that has been entered.
-    pub fn highest_serial(&self, source: NodeId) -> Option<u64> {
-        let accounts = self.accounts.iter().filter(|(stock, _)| stock.source == source);
-        accounts.map(|(_, account)| account.complete_to.serial()).max()
     }
 
     /// The keys that may be waiting for `slave`, and whose other end is this node too or is retired.

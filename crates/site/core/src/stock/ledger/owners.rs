@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use super::{HeldKey, Issued, Ledger};
+use super::{Accounts, HeldKey, Issued, Ledger};
 use crate::env::Env;
 use crate::wire::{AFTER_0_4, KeyClaim, Place, StockId};
 use crate::{KeyId, Micros, SECOND};
@@ -27,7 +27,7 @@ pub(super) struct Unowned {
     next_round: Micros,
 }
 
-impl Ledger {
+impl Accounts {
     /// The key has just been issued.
     pub fn tell_owner(&mut self, now: Micros, stock: StockId, untagged: KeyId) {
         if stock.source != stock.destination {
@@ -60,7 +60,9 @@ impl Ledger {
         let (Issued { id, master, slave, .. }, revoked) = (key.issued.clone()?, key.revoked);
         Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })
     }
+}
 
+impl Ledger {
     /// At the destination.
     pub fn on_owner(&mut self, env: &Env, stock: StockId, claim: KeyClaim) {
         let KeyClaim { id, master, slave, revoked, .. } = claim;
@@ -111,7 +113,7 @@ impl Ledger {
                 Some((false, _)) => {}
                 Some((true, _)) => {
                     self.unowned.keys.remove(&place);
-                    self.on_owner_known(env);
+                    self.strays.on_owner_known(env);
                 }
                 None => _ = self.unowned.keys.remove(&place),
             }
@@ -135,7 +137,7 @@ impl Ledger {
                 account.first_expiry = 0;
             }
             self.store_alone(env, stock, untagged);
-            self.on_owner_known(env);
+            self.strays.on_owner_known(env);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use super::account::Accounts;
+use super::Accounts;
 use super::storage::PageId;
 use crate::journal::{Record, Records};
 use crate::{MILLISECOND, Micros};

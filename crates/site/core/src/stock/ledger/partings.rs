@@ -49,6 +49,18 @@ impl Partings {
             *oldest = (stays, if oldest.0 == stays { oldest.1.min(untagged) } else { untagged });
         }
     }
+
+    /// What it is time to tell, in the stocks with the slaves' new homes.
+    pub(super) fn take_partings(&mut self, env: &Env) -> Vec<(StockId, ReadOn)> {
+        let Partings { to_tell, tell_at, .. } = self;
+        to_tell
+            .retain(|(left_at, stock, _)| env.now < left_at + TOLD_FOR && !env.is_retired(stock.destination));
+        if env.now < *tell_at {
+            return Vec::new();
+        }
+        *tell_at = env.now + TOLD_EVERY;
+        to_tell.iter().map(|(_, stock, word)| (*stock, word.clone())).collect()
+    }
 }
 
 impl Ledger {
@@ -71,18 +83,6 @@ impl Ledger {
                 self.partings.to_tell.push((env.now, StockId { source: env.me(), destination, grade }, word));
             }
         }
-    }
-
-    /// What it is time to tell, in the stocks with the slaves' new homes.
-    pub(super) fn take_partings(&mut self, env: &Env) -> Vec<(StockId, ReadOn)> {
-        let Partings { to_tell, tell_at, .. } = &mut self.partings;
-        to_tell
-            .retain(|(left_at, stock, _)| env.now < left_at + TOLD_FOR && !env.is_retired(stock.destination));
-        if env.now < *tell_at {
-            return Vec::new();
-        }
-        *tell_at = env.now + TOLD_EVERY;
-        to_tell.iter().map(|(_, stock, word)| (*stock, word.clone())).collect()
     }
 
     pub(super) fn on_read_on(

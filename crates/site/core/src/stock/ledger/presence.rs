@@ -20,9 +20,9 @@ pub(crate) enum Presence {
 impl Ledger {
     /// A moved application waits for this key. If this node has lost it, it is to come back ahead of the backlog.
     pub fn on_sought(&mut self, env: &Env, untagged: KeyId) {
-        let stock = self.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
+        let stock = self.accounts.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
         let is_lost = |&place @ (stock, _): &Place| {
-            self.get(stock, untagged).map_or(self.awaits_pads(place), |held| held.stored.key.is_none())
+            self.get(stock, untagged).map_or(self.parked.awaits_pads(place), |held| held.stored.key.is_none())
         };
         let lost = stock.map(|stock| (stock, untagged)).filter(is_lost);
         self.to_hurry.extend(lost);
@@ -42,14 +42,14 @@ impl Ledger {
                 true => Presence::Unknown,
                 false => Presence::Held,
             },
-            None if self.is_on_offer(env, place) => Presence::Unknown,
+            None if self.accounts.is_on_offer(env, place) => Presence::Unknown,
             None if peer.is_none() => {
                 let may_come = !serials.is_leased()
-                    || self.awaits_pads(place)
+                    || self.parked.awaits_pads(place)
                     || self.reclaiming.may_turn_up(env, untagged);
                 if may_come { Presence::Unknown } else { Presence::Finished }
             }
-            None if self.would_hold(stock, untagged) => Presence::Finished,
+            None if self.accounts.would_hold(stock, untagged) => Presence::Finished,
             _ if is_alone => Presence::Lacking,
             _ => {
                 self.to_compare.extend((stock.source == env.me()).then_some(stock));

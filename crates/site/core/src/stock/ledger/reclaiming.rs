@@ -186,6 +186,18 @@ impl Reclaiming {
         }
         is_its_own.then_some(deed)
     }
+
+    /// Returns `None` if the record is damaged.
+    pub fn load_floors(&mut self, value: &[u8]) -> Option<()> {
+        journal::decode(value).map(|floors| self.floors = floors)
+    }
+
+    fn store_floors(&mut self, env: &mut Env, floors: BTreeMap<NodeId, u64>) {
+        if floors != self.floors {
+            env.journal.put(Record::Reclaimed, &floors);
+            self.floors = floors;
+        }
+    }
 }
 
 impl Question {
@@ -196,11 +208,6 @@ impl Question {
 }
 
 impl Ledger {
-    /// Returns `None` if the record is damaged.
-    pub fn load_floors(&mut self, value: &[u8]) -> Option<()> {
-        journal::decode(value).map(|floors| self.reclaiming.floors = floors)
-    }
-
     /// Call as the run starts, before it can number a key above one that it has yet to get back.
     pub(super) fn fix_floors(&mut self, env: &mut Env) {
         let own = self
@@ -210,14 +217,14 @@ impl Ledger {
         let end = own.map(|(_, account)| account.end()).max().unwrap_or(0);
         let mut floors = self.reclaiming.floors.clone();
         floors.values_mut().filter(|floor| **floor == RISING).for_each(|floor| *floor = end);
-        self.store_floors(env, floors);
+        self.reclaiming.store_floors(env, floors);
     }
 
     /// A key that is still in its wrap may have a later one, and a rival's keys may lie among this run's.
     pub fn raise_floors(&mut self, env: &mut Env, has_had_rival: bool) {
         let Reclaiming { heard, floors, halves, .. } = &self.reclaiming;
         if has_had_rival {
-            self.store_floors(env, BTreeMap::new());
+            self.reclaiming.store_floors(env, BTreeMap::new());
         } else if heard.iter().any(|node| floors.get(node) != Some(&RISING))
             && env.config.topology.allows(AFTER_0_4)
             && !self.pads.is_empty()
@@ -226,14 +233,7 @@ impl Ledger {
         {
             let mut floors = floors.clone();
             floors.extend(heard.iter().map(|node| (*node, RISING)));
-            self.store_floors(env, floors);
-        }
-    }
-
-    fn store_floors(&mut self, env: &mut Env, floors: BTreeMap<NodeId, u64>) {
-        if floors != self.reclaiming.floors {
-            env.journal.put(Record::Reclaimed, &floors);
-            self.reclaiming.floors = floors;
+            self.reclaiming.store_floors(env, floors);
         }
     }
 
@@ -264,7 +264,7 @@ impl Ledger {
     pub fn on_reclaim_message(&mut self, env: &mut Env, node: NodeId, message: ReclaimMessage) {
         let (nonce, deposits, rest) = match message {
             ReclaimMessage::Reclaim { nonce, from, floor } => {
-                let (deposits, rest) = self.deposits_of(env.me(), node, from, floor);
+                let (deposits, rest) = self.deposits.deposits_of(env.me(), node, from, floor);
                 return env.send(node, ReclaimMessage::Reclaimed { nonce, deposits, rest });
             }
             ReclaimMessage::Reclaimed { nonce, deposits, rest } => (nonce, deposits, rest),

@@ -10,7 +10,7 @@
 use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
 
-use super::{Account, Ending, HeldKey, Ledger, StoredKey};
+use super::{Account, Accounts, Ending, HeldKey, Ledger, StoredKey};
 use crate::env::Env;
 use crate::wire::{Listed, Listing, Message, StockId};
 use crate::{KeyId, MILLISECOND, Micros, encoding};
@@ -60,7 +60,7 @@ impl Account {
     }
 }
 
-impl Ledger {
+impl Accounts {
     pub fn is_full(&self, stock: StockId) -> bool {
         self.find_account(stock).is_some_and(|account| account.entries.len() >= MAX_STOCK_KEYS)
     }
@@ -96,14 +96,6 @@ impl Ledger {
         listing
     }
 
-    /// Enters the ID of a key that this node has lost, or never had. Call it in their order, since the highest ID that
-    /// has been entered says that any lower one which is not here is finished.
-    pub fn await_key(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        if untagged > self.account(stock).complete_to && self.has_room_to_await(stock) {
-            self.restore(env, stock, untagged, StoredKey::default());
-        }
-    }
-
     pub fn has_room_to_await(&self, stock: StockId) -> bool {
         self.find_account(stock).is_none_or(|account| account.missing < MAX_AWAITED)
     }
@@ -111,6 +103,16 @@ impl Ledger {
     /// Every key below this serial that the other node holds has been entered.
     pub fn on_entered_below(&mut self, env: &mut Env, stock: StockId, end: u64) {
         self.account(stock).store_watermark(env, stock, KeyId::new(end - 1, stock.source, stock.grade));
+    }
+}
+
+impl Ledger {
+    /// Enters the ID of a key that this node has lost, or never had. Call it in their order, since the highest ID that
+    /// has been entered says that any lower one which is not here is finished.
+    pub fn await_key(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        if untagged > self.account(stock).complete_to && self.accounts.has_room_to_await(stock) {
+            self.restore(env, stock, untagged, StoredKey::default());
+        }
     }
 
     /// Takes what the other node knows of a key.
@@ -120,20 +122,20 @@ impl Ledger {
             self.on_sent_elsewhere(stock, untagged);
         }
         if stock.source == env.me() && !listed.has_owner {
-            self.tell_owner_again(stock, untagged);
+            self.accounts.tell_owner_again(stock, untagged);
         }
     }
 
     /// The other node has finished this key.
     pub fn on_unlisted(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        match self.may_be_behind(env, stock) {
+        match self.accounts.may_be_behind(env, stock) {
             true => self.finish_outdated(env, stock, untagged),
             false => self.finish(env, stock, untagged, Ending::Reported),
         }
     }
 
     pub fn on_compared(&mut self, env: &mut Env, stock: StockId) {
-        let may_be_behind = self.may_be_behind(env, stock);
+        let may_be_behind = self.accounts.may_be_behind(env, stock);
         let account = self.account(stock);
         account.is_caught_up = true;
         account.terms.settle_counts(env, stock, may_be_behind);

@@ -72,6 +72,21 @@ impl Renewal {
     pub fn load(&mut self, value: &[u8]) -> Option<()> {
         journal::decode(value).map(|age| self.age = age)
     }
+
+    /// Whether this recovery node could open a wrap that was made for it now.
+    pub fn has_mask_at(&self, env: &Env, heir: NodeId) -> bool {
+        let (Some(masks), Some(stored)) = (&env.config.own_mask, self.at_heirs.get(&heir)) else {
+            return false;
+        };
+        let epoch = self.epoch.max(masks.first());
+        [epoch.saturating_add(1), epoch].into_iter().any(|epoch| masks.at(epoch).0 == *stored)
+    }
+
+    fn do_heirs_have(&self, env: &Env, epoch: Epoch) -> bool {
+        let name = env.config.own_mask.as_ref().map(|masks| masks.at(epoch).0);
+        let mut heirs = env.config.moves.refuges.nodes_for(env.me());
+        heirs.all(|heir| env.is_retired(heir) || self.at_heirs.get(&heir) == name.as_ref())
+    }
 }
 
 impl Ledger {
@@ -81,18 +96,9 @@ impl Ledger {
     }
 
     pub fn may_have_wrap_for(&self, env: &Env, heir: NodeId) -> bool {
-        let mut wraps = self.own_keys(env, None).filter_map(|(_, held)| held.stored.wrap.as_ref());
+        let mut wraps = self.accounts.own_keys(env, None).filter_map(|(_, held)| held.stored.wrap.as_ref());
         !self.has_every_wrapped_key()
             || wraps.any(|wrap| wrap.heir.as_ref().is_some_and(|it| it.node == heir))
-    }
-
-    /// Whether this recovery node could open a wrap that was made for it now.
-    pub fn has_mask_at(&self, env: &Env, heir: NodeId) -> bool {
-        let (Some(masks), Some(stored)) = (&env.config.own_mask, self.renewal.at_heirs.get(&heir)) else {
-            return false;
-        };
-        let epoch = self.renewal.epoch.max(masks.first());
-        [epoch.saturating_add(1), epoch].into_iter().any(|epoch| masks.at(epoch).0 == *stored)
     }
 
     /// A node that is replaced with another `mask.key` cannot open its own wraps. Their recovery nodes can.
@@ -109,12 +115,6 @@ impl Ledger {
             self.renewal.lent.insert(name, mask);
             self.review_deeds(env, None);
         }
-    }
-
-    fn do_heirs_have(&self, env: &Env, epoch: Epoch) -> bool {
-        let name = env.config.own_mask.as_ref().map(|masks| masks.at(epoch).0);
-        let mut heirs = env.config.moves.refuges.nodes_for(env.me());
-        heirs.all(|heir| env.is_retired(heir) || self.renewal.at_heirs.get(&heir) == name.as_ref())
     }
 
     pub(super) fn review_masks(&mut self, env: &mut Env) {
@@ -143,7 +143,7 @@ impl Ledger {
             return Some((is_needed, is_sure));
         }
         let (mut last, mut seen) = (look.map(|look| look.last), 0);
-        for (place, held) in self.own_keys(env, last).take(most) {
+        for (place, held) in self.accounts.own_keys(env, last).take(most) {
             let name = held.stored.wrap.as_ref().and_then(|wrap| wrap.mask);
             if name.is_some_and(|name| epoch_of(name) < epoch || Some(name) != present && !is_own(name)) {
                 return Some((true, is_sure));
@@ -170,7 +170,7 @@ impl Ledger {
         env.journal.put(Record::MaskAge, &age);
         if is_needed || !is_sure {
             self.renewal.wanted = epoch;
-        } else if age.unneeded >= least && self.do_heirs_have(env, next) {
+        } else if age.unneeded >= least && self.renewal.do_heirs_have(env, next) {
             self.renewal.wanted = next;
         }
         let lifetime = env.config.limits.key_lifetime_s.saturating_mul(SECOND);

@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::{Account, HeldKey, Ledger, Promise, StoredKey};
+use super::{Account, Accounts, HeldKey, Ledger, Promise, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::serials::{self, Serials};
@@ -108,14 +108,14 @@ impl Account {
     }
 }
 
-impl Ledger {
+impl Accounts {
     /// At a stopped copy: the serials of its keys in each stock.
     pub fn extents(&self) -> Vec<(StockId, Range<u64>)> {
         let extent = |(stock, account): (&StockId, &Account)| {
             let (first, last) = (account.entries.keys().next()?, account.entries.keys().next_back()?);
             Some((*stock, first.serial()..last.serial() + 1))
         };
-        self.accounts.iter().filter_map(extent).collect()
+        self.iter().filter_map(extent).collect()
     }
 
     /// At a stopped copy: the keys in these ranges that a master may have.
@@ -163,7 +163,9 @@ impl Ledger {
         }
         has_room
     }
+}
 
+impl Ledger {
     /// Enters a copy's key as one that the other end has sent again, so it goes out marked as a possible repeat.
     /// Its master's token stays behind, since a retry may have had other keys by now.
     pub fn enter_leftover(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
@@ -178,8 +180,9 @@ impl Ledger {
     /// Whether a copy's key is known to have ended. `None` while the keepers of its pads have yet to say.
     pub fn has_leftover_ended(&mut self, env: &Env, place: Place, stored: &StoredKey) -> Option<bool> {
         let pads = stored.wrap.as_ref().map_or(&[][..], |wrap| &wrap.pads);
-        let unheard = Vec::from_iter(pads.iter().map(|pad| pad.0).filter(|stock| !self.is_caught_up(*stock)));
-        let is_awaited = !pads.is_empty() && !self.reclaiming.is_done() || self.awaits_pads(place);
+        let unheard =
+            Vec::from_iter(pads.iter().map(|pad| pad.0).filter(|stock| !self.accounts.is_caught_up(*stock)));
+        let is_awaited = !pads.is_empty() && !self.reclaiming.is_done() || self.parked.awaits_pads(place);
         if is_awaited || !unheard.is_empty() {
             self.to_compare.extend(unheard);
             return None;
@@ -187,7 +190,7 @@ impl Ledger {
         // A pad that is ready, or another key's, shows that no reply had this one.
         let is_finished = |&pad: &Place| match self.get(pad.0, pad.1) {
             Some(held) => !held.may_be_issued() || self.wrapped_under(pad).is_some_and(|it| it != place.1),
-            None => !self.is_skipped(pad),
+            None => !self.accounts.is_skipped(pad),
         };
         Some(stored.is_revoked(env) || stored.promise == Promise::Withdrawn || pads.iter().any(is_finished))
     }

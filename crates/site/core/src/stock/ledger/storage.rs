@@ -9,9 +9,8 @@
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 
-use super::HeldKey;
-use super::account::Accounts;
 use super::pages::{Details, Page, id_at, ids_of_page, page_of};
+use super::{Accounts, HeldKey};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::{AFTER_0_4, Place, StockId};

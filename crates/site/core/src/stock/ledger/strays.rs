@@ -108,6 +108,25 @@ impl Strays {
         let over = self.named.iter().filter(|(_, stray)| is_over(env, stray));
         Vec::from_iter(over.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.remove(env, id));
     }
+
+    /// This source knows again whose a read key is.
+    pub(super) fn on_owner_known(&mut self, env: &Env) {
+        if env.config.moves.count() > 0 {
+            self.next_look.get_or_insert(env.now);
+        }
+    }
+
+    pub fn on_stray(&mut self, env: &mut Env, claim: KeyClaim) {
+        let Some(stays) = earlier_stays(env, &claim) else { return };
+        if let Some(stray) = self.named.get_mut(&claim.id.untagged()) {
+            stray.named_at = env.now;
+            return;
+        }
+        env.journal.put(Record::Stray(claim.id.untagged()), &(&claim, stays));
+        self.add(Stray { claim, stays, named_at: env.now });
+        // No stored mark may cover it.
+        self.store(env);
+    }
 }
 
 impl Ledger {
@@ -116,13 +135,6 @@ impl Ledger {
         self.strays.next_look = (env.config.moves.count() > 0).then_some(env.now);
         self.part_with_slaves(env);
         self.strays.forget(env, |env, stray| earlier_stays(env, &stray.claim) != Some(stray.stays));
-    }
-
-    /// This source knows again whose a read key is.
-    pub(super) fn on_owner_known(&mut self, env: &Env) {
-        if env.config.moves.count() > 0 {
-            self.strays.next_look.get_or_insert(env.now);
-        }
     }
 
     /// If this is the key's source, it has not heard of that reading from the destination.
@@ -138,12 +150,12 @@ impl Ledger {
     /// If it is time to name them, this source's strays and its [partings](super::partings), by its stocks with their slaves' homes.
     pub fn take_strays(&mut self, env: &Env) -> BTreeMap<StockId, ForHome> {
         let mut strays = BTreeMap::<_, ForHome>::new();
-        for (stock, word) in self.take_partings(env) {
+        for (stock, word) in self.partings.take_partings(env) {
             strays.entry(stock).or_default().partings.push(word);
         }
         if self.strays.looking_from.is_none() && self.strays.next_look.take_if(|at| env.now >= *at).is_some()
         {
-            self.strays.looking_from = self.accounts.keys().next().map(|stock| (*stock, 0));
+            self.strays.looking_from = self.accounts.iter().next().map(|(stock, _)| (*stock, 0));
             self.look_for_strays(env, SEEN_AT_ONCE, &mut strays);
         }
         strays
@@ -166,7 +178,7 @@ impl Ledger {
         let Some((first, serial)) = self.strays.looking_from.take() else { return };
         let led = self
             .accounts
-            .range(first..)
+            .starting_at(first)
             .filter(|(stock, _)| stock.source == env.me() && !stock.is_for_guests());
         let mut keys = led.flat_map(|(&stock, account)| {
             let from = if stock == first { serial } else { 0 };
@@ -195,20 +207,8 @@ impl Ledger {
     /// At the stock's destination.
     pub fn on_strays(&mut self, env: &mut Env, stock: StockId, word: ForHome) {
         let is_its_own = |claim: &KeyClaim| claim.id.origin() == Some((stock.source, stock.grade));
-        word.strays.into_iter().filter(is_its_own).for_each(|claim| self.on_stray(env, claim));
+        word.strays.into_iter().filter(is_its_own).for_each(|claim| self.strays.on_stray(env, claim));
         word.partings.into_iter().for_each(|parting| self.on_read_on(env, stock.source, parting));
-    }
-
-    pub fn on_stray(&mut self, env: &mut Env, claim: KeyClaim) {
-        let Some(stays) = earlier_stays(env, &claim) else { return };
-        if let Some(stray) = self.strays.named.get_mut(&claim.id.untagged()) {
-            stray.named_at = env.now;
-            return;
-        }
-        env.journal.put(Record::Stray(claim.id.untagged()), &(&claim, stays));
-        self.strays.add(Stray { claim, stays, named_at: env.now });
-        // No stored mark may cover it.
-        self.strays.store(env);
     }
 
     /// Its slave still wants this key, if it is a stray.
@@ -223,7 +223,7 @@ impl Ledger {
     pub fn finish_strays(&mut self, env: &mut Env) -> Vec<KeyClaim> {
         let finished = std::mem::take(&mut self.strays.finished);
         for untagged in finished.iter().map(|claim| claim.id.untagged()) {
-            let copies = [StockId::of_guest(untagged), self.locate_own(env.me(), untagged)];
+            let copies = [StockId::of_guest(untagged), self.accounts.locate_own(env.me(), untagged)];
             for stock in copies.into_iter().flatten() {
                 if self.get(stock, untagged).is_some_and(|held| held.stored.stage.is_read()) {
                     self.finish(env, stock, untagged, Ending::Collected);

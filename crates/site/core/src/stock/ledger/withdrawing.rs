@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Ledger, Promise};
+use super::{Accounts, Ledger, Promise};
 use crate::env::Env;
 use crate::wire::{Fates, Place, StockId};
 use crate::{KeyId, Micros};
@@ -14,6 +14,12 @@ pub(super) struct Withdrawal {
     /// The copies and pads whose holders have yet to store it.
     untold: Vec<Place>,
     last_told_at: Micros,
+}
+
+impl Accounts {
+    pub fn is_withdrawn(&self, (stock, untagged): Place) -> bool {
+        self.get(stock, untagged).is_some_and(|held| held.stored.promise == Promise::Withdrawn)
+    }
 }
 
 impl Ledger {
@@ -37,7 +43,7 @@ impl Ledger {
     pub fn advance_withdrawals(&mut self, env: &mut Env) -> BTreeMap<StockId, Vec<KeyId>> {
         let mut untold = BTreeMap::<_, Vec<_>>::new();
         for (place @ (stock, untagged), mut it) in std::mem::take(&mut self.withdrawals) {
-            if !self.is_withdrawn(place) {
+            if !self.accounts.is_withdrawn(place) {
                 continue;
             }
             it.untold.retain(|(stock, _)| !env.is_retired(stock.destination));
@@ -67,9 +73,5 @@ impl Ledger {
             held.stored.promise = Promise::Withdrawn;
             self.store_alone(env, stock, untagged);
         }
-    }
-
-    pub fn is_withdrawn(&self, (stock, untagged): Place) -> bool {
-        self.get(stock, untagged).is_some_and(|held| held.stored.promise == Promise::Withdrawn)
     }
 }

@@ -6,7 +6,7 @@
 use subtle::ConstantTimeEq;
 
 use super::sides::Sides;
-use super::{Ending, HeldKey, Ledger, State, StoredKey, TagKey};
+use super::{Accounts, Ending, HeldKey, Ledger, State, StoredKey, TagKey};
 use crate::env::Env;
 use crate::hybrid::Mixer;
 use crate::mac::mac;
@@ -81,6 +81,24 @@ fn paths_of(pads: &[&StoredKey]) -> Shares {
     pads.iter().flat_map(|pad| pad.paths.iter().cloned()).collect()
 }
 
+impl Accounts {
+    fn held_pads(&self, pads: &[Place]) -> Option<Vec<&StoredKey>> {
+        pads.iter().map(|(stock, id)| Some(&self.get(*stock, *id)?.stored)).collect()
+    }
+
+    /// The keys within this node, by grade and then newest first, from just after `last`.
+    pub fn own_keys(&self, env: &Env, last: Option<Place>) -> impl Iterator<Item = (Place, &HeldKey)> {
+        let me = env.me();
+        let is_left = move |stock: &StockId| {
+            (stock.source, stock.destination) == (me, me) && last.is_none_or(|(last, _)| *stock >= last)
+        };
+        self.iter().filter(move |(stock, _)| is_left(stock)).flat_map(move |(&stock, account)| {
+            let end = last.filter(|(last, _)| *last == stock).map_or(u64::MAX, |(_, id)| id.serial());
+            account.in_range(0..end).rev().map(move |(id, held)| ((stock, id), held))
+        })
+    }
+}
+
 impl Ledger {
     /// Whether no other machine stores this node's keys, and some neighbour could keep a pad.
     pub fn needs_wraps(env: &Env) -> bool {
@@ -113,7 +131,7 @@ impl Ledger {
 
     /// Whether this slave has a recovery node that could not open a new wrap.
     pub fn awaits_heir(&self, env: &Env, slave: &str) -> bool {
-        heir_of(env, slave).is_some_and(|heir| Self::needs_wraps(env) && !self.has_mask_at(env, heir))
+        heir_of(env, slave).is_some_and(|heir| Self::needs_wraps(env) && !self.renewal.has_mask_at(env, heir))
     }
 
     pub fn follow_map(&mut self, env: &Env) {
@@ -137,7 +155,10 @@ impl Ledger {
                     .as_ref()
                     .is_none_or(|masks| wrap.mask.and_then(|name| masks.named(name)).is_some())
                 && wrap.pads.iter().all(|pad| self.sides.suits(pad.0.destination, heir))
-                && wrap.pads.iter().all(|pad| !self.is_gone(env, *pad) && !env.is_retired(pad.0.destination))
+                && wrap
+                    .pads
+                    .iter()
+                    .all(|pad| !self.accounts.is_gone(env, *pad) && !env.is_retired(pad.0.destination))
         };
         held.stored.key.is_some()
             && held.may_be_issued()
@@ -152,7 +173,7 @@ impl Ledger {
         slave: &AppName,
         pads: Vec<Place>,
     ) -> Option<()> {
-        let (stored, parts) = (&self.get(own, untagged)?.stored, self.held_pads(&pads)?);
+        let (stored, parts) = (&self.get(own, untagged)?.stored, self.accounts.held_pads(&pads)?);
         let (name, mask) = env.config.own_mask.as_ref().map(|masks| masks.at(self.renewal.epoch)).unzip();
         let (tag_key, key) = (&stored.tag_key.0, stored.key.as_ref()?.expose());
         let mut text = Secret::concat(&[tag_key, key, &check_value(untagged, tag_key, key)]);
@@ -210,7 +231,7 @@ impl Ledger {
             stock.source != env.me()
                 || stock.peer_of(env.me()).is_none()
                 || is_shielded(untagged) && !stock.grade.shielded
-                || self.is_gone(env, pad)
+                || self.accounts.is_gone(env, pad)
                 || self.pads.get(&pad).is_some_and(|of| *of != untagged)
                 || self
                     .get(stock, id)
@@ -220,7 +241,8 @@ impl Ledger {
             return Unwrapped::Never;
         }
         let mask = env.config.own_mask.as_ref().and_then(|masks| masks.named(wrap.mask?));
-        let pads = self.held_pads(&wrap.pads).filter(|pads| pads.iter().all(|pad| pad.key.is_some()));
+        let pads =
+            self.accounts.held_pads(&wrap.pads).filter(|pads| pads.iter().all(|pad| pad.key.is_some()));
         let Some(pads) = pads else { return Unwrapped::Later };
         let heir = wrap.heir.as_ref().map(|heir| heir.node);
         let open = |mask: Option<&Mixer>| {
@@ -232,10 +254,6 @@ impl Ledger {
             return lent.and_then(|mask| open(Some(mask))).unwrap_or(Unwrapped::Later);
         }
         open(mask.map(|own| mask_for(&own, heir)).as_ref()).unwrap_or(Unwrapped::Never)
-    }
-
-    fn held_pads(&self, pads: &[Place]) -> Option<Vec<&StoredKey>> {
-        pads.iter().map(|(stock, id)| Some(&self.get(*stock, *id)?.stored)).collect()
     }
 
     /// Those of a key that is held, or whose deed is parked.
@@ -305,23 +323,11 @@ impl Ledger {
         let own = StockId::holding(id, env.me()).expect("this node numbered it");
         let is_inherited =
             self.get(own, id).is_some_and(|it| matches!(it.state, State::Loaded | State::InDoubt));
-        if ending == Ending::Reported && self.may_be_old(env, stock) && is_inherited {
+        if ending == Ending::Reported && self.accounts.may_be_old(env, stock) && is_inherited {
             self.finish_outdated(env, own, id);
         } else {
             self.may_lack_wraps = true;
         }
-    }
-
-    /// The keys within this node, by grade and then newest first, from just after `last`.
-    pub fn own_keys(&self, env: &Env, last: Option<Place>) -> impl Iterator<Item = (Place, &HeldKey)> {
-        let me = env.me();
-        let is_left = move |stock: &StockId| {
-            (stock.source, stock.destination) == (me, me) && last.is_none_or(|(last, _)| *stock >= last)
-        };
-        self.accounts.iter().filter(move |(stock, _)| is_left(stock)).flat_map(move |(&stock, account)| {
-            let end = last.filter(|(last, _)| *last == stock).map_or(u64::MAX, |(_, id)| id.serial());
-            account.in_range(0..end).rev().map(move |(id, held)| ((stock, id), held))
-        })
     }
 }
 

@@ -65,7 +65,7 @@ impl Depositor {
                     *serial = serial.checked_add(step)?;
                     Some(KeyId::new(*serial, shared.id.source, shared.id.grade))
                 });
-                let lacking = serials.filter(|pad| !ledger.has_deposit((shared.id, *pad))).collect();
+                let lacking = serials.filter(|pad| !ledger.deposits.has_deposit((shared.id, *pad))).collect();
                 shared.send(DepositMessage::Lacking(number, lacking));
             }
             (DepositMessage::Kept(number), true) => self.on_kept(env, number),

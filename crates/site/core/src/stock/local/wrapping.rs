@@ -216,7 +216,7 @@ impl Stocks {
         }
         let room @ 1.. = ledger.pace.room(env).div_ceil(COST_OF_LOOK) else { return };
         let (mut batch, mut terms, mut seen, mut sent) = (Vec::new(), None, 0, Vec::new());
-        for (place, held) in ledger.own_keys(env, passes.last_seen).take(room) {
+        for (place, held) in ledger.accounts.own_keys(env, passes.last_seen).take(room) {
             // The last run may have ended before it told their keepers.
             sent.extend(held.stored.stage.is_handed_over().then_some(place));
             let lacks_wrap = ledger.lacks_wrap(env, held);

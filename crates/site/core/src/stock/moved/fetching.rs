@@ -62,7 +62,7 @@ impl Common {
             env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
         history.former_homes().find(|home| *home == source && grade == asker.grade)?;
         self.ledger.on_sought(env, untagged);
-        if let Some(stock) = self.ledger.locate_own(env.me(), untagged)
+        if let Some(stock) = self.ledger.accounts.locate_own(env.me(), untagged)
             && self.ledger.get(stock, untagged).is_some_and(|held| is_sealed(deed, untagged, &held.stored))
             && deed.call().is_some()
             && !deed.facts.refuses_single_path
@@ -74,12 +74,14 @@ impl Common {
 
     fn offer(&mut self, env: &mut Env, untagged: KeyId, is_meant: impl Fn(&StoredKey) -> bool) -> Salvaged {
         let Self { ledger, serials, .. } = self;
-        let stock = ledger.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
+        let stock = ledger.accounts.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
         let Some(stock) = stock else { return Salvaged::Gone };
         match (ledger.presence(env, serials, (stock, untagged)), ledger.get(stock, untagged)) {
             (Presence::Held, Some(held)) if !is_meant(&held.stored) => Salvaged::Gone,
-            (Presence::Held, _) if ledger.is_withdrawn((stock, untagged)) => Salvaged::Awaited,
-            (Presence::Held, Some(held)) if ledger.time_left(env, untagged) > Some(Fates::OFFER_NEEDS) => {
+            (Presence::Held, _) if ledger.accounts.is_withdrawn((stock, untagged)) => Salvaged::Awaited,
+            (Presence::Held, Some(held))
+                if ledger.accounts.time_left(env, untagged) > Some(Fates::OFFER_NEEDS) =>
+            {
                 copy_of(&held.stored)
             }
             (Presence::Held | Presence::Unknown, _) => Salvaged::Awaited,

@@ -95,7 +95,7 @@ impl Stocks {
         let own = estates.heirloom(env, claim).map(|deed| (deed.clone(), estates.unmask(deed)));
         let handed =
             || seeker.heirloom(claim).cloned().map(|Heirloom { deed, unmasked }| (deed, Some(unmasked)));
-        let lacking = own.or_else(handed).filter(|_| ledger.locate(env.me(), untagged).is_none());
+        let lacking = own.or_else(handed).filter(|_| ledger.accounts.locate(env.me(), untagged).is_none());
         let Some((deed, unmasked)) = lacking else { return false };
         let rebuilt = self.rebuild(env, untagged, &deed, unmasked, !claim.refuse_single_path);
         self.inquire(env);

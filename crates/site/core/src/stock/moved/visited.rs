@@ -49,7 +49,7 @@ impl Common {
     pub(in crate::stock) fn review_visits(&mut self, env: &mut Env) {
         self.seeker.visits.expire(env, &self.estates);
         // Their guests may have gone with an earlier run, and their sources be lost.
-        self.seeker.visits.read().for_each(|claim| self.ledger.on_stray(env, claim.clone()));
+        self.seeker.visits.read().for_each(|claim| self.ledger.strays.on_stray(env, claim.clone()));
         for (untagged, _) in Vec::from_iter(self.seeker.visits.early.keys().copied()) {
             self.take_early_visits(env, untagged);
         }
@@ -58,11 +58,15 @@ impl Common {
     /// Returns false if the key was lost with a disk, or may have been. The claim can be checked once it is back.
     fn take_visit(&mut self, env: &mut Env, history: &History, claim: &KeyClaim, visit: &Visit) -> bool {
         let (Self { ledger, serials, estates, seeker, .. }, untagged) = (self, claim.id.untagged());
-        match ledger.locate_own(env.me(), untagged).filter(|stock| has_lived_at(history, stock.destination)) {
+        match ledger
+            .accounts
+            .locate_own(env.me(), untagged)
+            .filter(|stock| has_lived_at(history, stock.destination))
+        {
             Some(stock) if ledger.get(stock, untagged).is_some_and(|held| held.stored.key.is_none()) => {
                 return false;
             }
-            Some(stock) if ledger.check_claim(env, stock, claim).is_ok() => {
+            Some(stock) if ledger.accounts.check_claim(env, stock, claim).is_ok() => {
                 if visit.single_path {
                     ledger.mark_single_path(env, stock, untagged);
                 }

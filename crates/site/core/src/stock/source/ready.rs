@@ -377,7 +377,7 @@ impl ReadyKeys {
 
     /// Another run may have issued them, so they stay in the ledger as after a crash.
     pub fn disown(&mut self, ledger: &mut Ledger) {
-        self.ids().for_each(|id| ledger.take_as_issued(self.stock, id));
+        self.ids().for_each(|id| ledger.accounts.take_as_issued(self.stock, id));
         self.by_size.clear();
         self.changes.has_withdrawn = true;
     }

@@ -89,7 +89,7 @@ impl Check {
             self.owners.pop_first();
         }
         let told = self.owners.entry(last).or_insert_with(|| {
-            let owners = Vec::from_iter(ids.iter().filter_map(|id| ledger.owner(shared.id, *id)));
+            let owners = Vec::from_iter(ids.iter().filter_map(|id| ledger.accounts.owner(shared.id, *id)));
             owners
                 .chunks(CLAIMS_PER_MESSAGE)
                 .for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));

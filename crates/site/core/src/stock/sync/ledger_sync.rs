@@ -52,7 +52,7 @@ pub(in crate::stock) struct LedgerSync {
 impl LedgerSync {
     pub fn open(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
-        ledger.begin_comparing(env, shared.id).into_iter().for_each(|message| shared.send(message));
+        ledger.accounts.begin_comparing(env, shared.id).into_iter().for_each(|message| shared.send(message));
         Self { comparison: Some(Comparison::open(ledger, shared)), ..Self::default() }
     }
 
@@ -91,7 +91,7 @@ impl LedgerSync {
         for id in unentered {
             self.on_lacking(ledger, shared, id);
             if shared.channel.leads && self.owners_told < OWNERS_TOLD_AGAIN {
-                self.owners_told += usize::from(ledger.tell_owner_again(shared.id, id));
+                self.owners_told += usize::from(ledger.accounts.tell_owner_again(shared.id, id));
             }
         }
         if is_done && !replace(&mut self.is_in_step, true) {
@@ -148,7 +148,7 @@ impl LedgerSync {
     fn on_lacking(&mut self, ledger: &Ledger, shared: &Shared, id: KeyId) {
         match ledger.get(shared.id, id).map(|held| &held.stored) {
             Some(stored) if stored.key.is_none() => _ = self.lost_by_both.insert(id),
-            Some(stored) if !ledger.expires_soon(shared.id, id) => {
+            Some(stored) if !ledger.sweeps.expires_soon(shared.id, id) => {
                 self.restoring.owe(id, stored.stage.is_handed_over())
             }
             _ => {}
@@ -163,12 +163,12 @@ impl LedgerSync {
     }
 
     pub fn send_owners(now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        let owners = ledger.take_owners_due(now, shared.id);
+        let owners = ledger.accounts.take_owners_due(now, shared.id);
         owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
     }
 
     pub fn send_drops(ledger: &mut Ledger, shared: &mut Shared) {
-        let drops = ledger.take_drops(shared.id);
+        let drops = ledger.accounts.take_drops(shared.id);
         drops.chunks(IDS_PER_REPORT).for_each(|part| shared.send(LedgerMessage::Dropped(part.to_vec())));
     }
 
@@ -180,7 +180,7 @@ impl LedgerSync {
         keys: Vec<(KeyId, u64, bool)>,
     ) {
         let stock = shared.id;
-        shared.send(TermsMessage::LongestLifetime(ledger.longest_lifetime_s(stock)));
+        shared.send(TermsMessage::LongestLifetime(ledger.accounts.longest_lifetime_s(stock)));
         for (id, after_s, may_be_delivered) in keys {
             if may_be_delivered {
                 ledger.on_sent_elsewhere(stock, id);

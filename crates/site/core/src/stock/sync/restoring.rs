@@ -385,7 +385,7 @@ fn find_route(env: &Env, carrier: &Carrier, shared: &Shared, claim: Claim, least
 fn copy<'a>(ledger: &'a Ledger, shared: &Shared, untagged: KeyId) -> Option<(StockId, &'a StoredKey)> {
     let source = Some(shared.id.source).filter(|_| shared.channel.leads);
     let within = |stock| Some((stock, &ledger.get(stock, untagged)?.stored));
-    within(shared.id).or_else(|| within(ledger.locate_own(source?, untagged)?))
+    within(shared.id).or_else(|| within(ledger.accounts.locate_own(source?, untagged)?))
 }
 
 /// Further relays are about to carry these keys, whether or not the shipment arrives.

@@ -107,7 +107,7 @@ impl Comparison {
         }
         self.newer.start = self.newer.start.max(listing.serials.end);
         match self.newer.is_empty() {
-            true => ledger.on_entered_below(env, shared.id, self.newer.end),
+            true => ledger.accounts.on_entered_below(env, shared.id, self.newer.end),
             false => shared.send(LedgerMessage::More),
         }
     }
@@ -127,7 +127,7 @@ impl Comparison {
         if self.sums.count(&serials) > LISTED_KEYS {
             return shared.send(LedgerMessage::Answer(None, self.sums.split(&serials)));
         }
-        let listing = ledger.list(env, shared.id, serials.clone());
+        let listing = ledger.accounts.list(env, shared.id, serials.clone());
         let rest = Some(listing.serials.end..serials.end).filter(|rest| !rest.is_empty());
         let rest = rest.map(|serials| Sum { sum: self.sums.sum(&serials), serials });
         shared.send(LedgerMessage::Answer(Some(listing), Vec::from_iter(rest)));
@@ -155,7 +155,7 @@ impl Comparison {
                     shared.send(LedgerMessage::Skipped(skipped));
                 }
             }
-            let listing = ledger.list(env, shared.id, self.newer.clone());
+            let listing = ledger.accounts.list(env, shared.id, self.newer.clone());
             (self.newer.start, self.newer_in_flight) = (listing.serials.end, self.newer_in_flight + 1);
             shared.send(LedgerMessage::Newer(listing));
         }
@@ -196,7 +196,7 @@ impl Comparison {
                 Some(id) if listed.contains(&id.serial()) => {}
                 Some(id) => ledger.on_unlisted(env, shared.id, id),
                 None if serials.is_empty() => _ = self.gaps.pop(),
-                None => return ledger.on_more_to_finish(env),
+                None => return ledger.sweeps.on_more_to_finish(env),
             }
         }
     }
