@@ -255,7 +255,7 @@ fn no_spell_of_loss_at_a_standby_would_cost_a_rekey() {
 
 #[test]
 fn a_lossy_active_machine_loses_it() {
-    timing_bug("P51", "left: (0, 2)", || assert_eq!(lossy_spells(Target::Active, 0.6), (0, 0)));
+    timing_bug("P51", "left: (0, 1)", || assert_eq!(lossy_spells(Target::Active, 0.6), (0, 0)));
     let (_, misses) = lossy_spells(Target::Active, 0.2);
     open_bug("P51", "were missed", || assert_eq!(misses, 0, "rekeys were missed"));
 }
