@@ -52,4 +52,4 @@ The later builds have other changes too. So each change's own gain is given as i
 - A key with a wrap, or of over 128 bytes, has its own record, and keeps its page unpacked.
 - A look through every key, as `holdings` makes, unpacks them all for 3 s.
 - The audit entries are most of what a standby is sent, each encoded twice.
-- `Ledger` still has 147 methods. The 67 that needed one part of it have moved to that part.
+- `Ledger` still has about 160 methods. The 56 that needed one part of it have moved to that part.

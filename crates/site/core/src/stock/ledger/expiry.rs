@@ -118,7 +118,7 @@ impl Ledger {
     /// Runs about once a second.
     pub fn expire(&mut self, env: &mut Env) {
         self.begin_sweeps(env);
-        self.accounts.forget_upgrades(env);
+        self.forget_upgrades(env);
         self.read.forget_idle_pairs();
         self.strays.expire(env);
         self.pairs.expire(env);

@@ -65,14 +65,6 @@ impl Accounts {
         self.find_account(stock).is_some_and(|account| account.entries.len() >= MAX_STOCK_KEYS)
     }
 
-    /// Returns the terms. The comparison replaces any reports that were still to be made.
-    pub fn begin_comparing(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
-        let account = self.account(stock);
-        account.finished = account.lapsed.iter().map(|(_, untagged)| *untagged).collect();
-        (account.read, account.collected, account.untold_drops) = Default::default();
-        self.upgrade_messages(env, stock)
-    }
-
     /// From the start of the range, as far as one message goes.
     pub fn list(&mut self, env: &Env, stock: StockId, serials: Range<u64>) -> Listing {
         let (mut last, mut bytes) = (serials.start, 0);
@@ -107,6 +99,14 @@ impl Accounts {
 }
 
 impl Ledger {
+    /// Returns the terms. The comparison replaces any reports that were still to be made.
+    pub fn begin_comparing(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
+        let account = self.account(stock);
+        account.finished = account.lapsed.iter().map(|(_, untagged)| *untagged).collect();
+        (account.read, account.collected, account.untold_drops) = Default::default();
+        self.upgrade_messages(env, stock)
+    }
+
     /// Enters the ID of a key that this node has lost, or never had. Call it in their order, since the highest ID that
     /// has been entered says that any lower one which is not here is finished.
     pub fn await_key(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {

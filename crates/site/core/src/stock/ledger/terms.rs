@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Accounts, HeldKey, Ledger};
+use super::{HeldKey, Ledger};
 use crate::encoding::encode;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Record};
@@ -157,10 +157,10 @@ impl Terms {
     }
 }
 
-impl Accounts {
+impl Ledger {
     /// It leaves out those that a source still has as its setting.
     pub fn longest_own_lifetime_s(&self, env: &Env) -> u64 {
-        let of_stocks = self.values().map(|it| (it.terms.longest_since(0), it.terms.sources_s));
+        let of_stocks = self.accounts.values().map(|it| (it.terms.longest_since(0), it.terms.sources_s));
         let own =
             of_stocks.filter(|(longest_s, sources_s)| longest_s > sources_s).map(|(longest_s, _)| longest_s);
         own.fold(env.config.limits.key_lifetime_s, u64::max)
@@ -180,107 +180,6 @@ impl Accounts {
         Some(())
     }
 
-    /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
-    pub fn on_old_disk(&mut self, env: &mut Env) {
-        for (stock, account) in self.iter_mut() {
-            account.terms.rolled_back_at = account.holds_keys().then_some(env.now);
-            if account.holds_keys() && !account.is_caught_up && stock.peer_of(env.me()).is_some() {
-                account.terms.is_from_old_disk = true;
-                account.terms.store(env, *stock);
-            }
-        }
-    }
-
-    /// The source has said what its setting is.
-    pub fn on_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
-        let account = self.account(stock);
-        account.terms.sources_s = lifetime_s;
-        account.terms.peers_longest_s = account.terms.peers_longest_s.max(lifetime_s);
-        account.review_terms(env, stock);
-    }
-
-    /// The destination has said what it last heard of this source's setting. An earlier run may have died before it stored that.
-    pub fn on_former_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
-        // The other node may be a keeper.
-        let is_concerned = |id: &StockId| *id == stock || [id.source, id.destination] == [stock.source; 2];
-        for (id, account) in self.iter_mut().filter(|(id, it)| is_concerned(id) && it.holds_keys()) {
-            let terms = &mut account.terms;
-            if lifetime_s > terms.longest_since(terms.loaded_at) {
-                terms.earlier.push((terms.loaded_at, lifetime_s));
-                terms.store(env, *id);
-            }
-        }
-    }
-
-    pub fn on_longest_lifetime(&mut self, stock: StockId, lifetime_s: u64) {
-        self.account(stock).terms.peers_longest_s = lifetime_s;
-        // The other node may be a keeper.
-        let own = self.iter_mut().filter(|(id, _)| [id.source, id.destination] == [stock.source; 2]);
-        own.for_each(|(_, it)| it.terms.peers_longest_s = it.terms.peers_longest_s.max(lifetime_s));
-    }
-
-    /// Call before a lost key is entered. One for a pair at this node comes back through the stocks that it leads.
-    pub(super) fn restore_terms(&mut self, env: &mut Env, stock: StockId) {
-        let longest_s = if stock.source == stock.destination {
-            let led = self.iter().filter(|(id, _)| id.source == stock.source);
-            led.map(|(_, account)| account.terms.peers_longest_s).max().unwrap_or(0)
-        } else {
-            self.account(stock).terms.peers_longest_s
-        };
-        let account = self.account(stock);
-        account.terms.restored.retain(|(_, lifetime_s)| *lifetime_s > longest_s);
-        account.terms.restored.push((env.now, longest_s));
-        account.open_terms(env, stock);
-    }
-
-    /// The terms, for the other node, which may have lost its own.
-    pub(super) fn upgrade_messages(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
-        let account = self.account(stock);
-        let heard = (stock.source != env.me()).then_some(TermsMessage::Lifetime(account.terms.sources_s));
-        let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0));
-        let lifetimes = heard.into_iter().chain([longest]).map(Message::from);
-        let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return lifetimes.collect() };
-        let mut counts =
-            BTreeMap::from_iter(counts.counts.iter().map(|(name, count)| (name.clone(), *count)));
-        // A name that was first revoked later must be listed, since no part says that another lacks it.
-        if account.has_bytes_up_to(*last_key) {
-            env.config.revocations.counts.keys().for_each(|name| _ = counts.entry(name.clone()).or_default());
-        }
-        Vec::from_iter(counts)
-            .chunks(NAMES_PER_MESSAGE)
-            .map(|part| TermsMessage::Upgraded(*last_key, part.to_vec()).into())
-            .chain(lifetimes)
-            .collect()
-    }
-
-    /// A node that still has such keys keeps its own counts, until it [settles](Terms::settle_counts) them.
-    pub fn on_upgraded(&mut self, stock: StockId, last_key: KeyId, counts: Vec<(AppName, u32)>) {
-        let account = self.account(stock);
-        let last_key = account.terms.upgrade.as_ref().map_or(last_key, |own| own.last_key.max(last_key));
-        let has_own = account.has_bytes_up_to(last_key);
-        let upgrade = account.terms.upgrade.get_or_insert_default();
-        upgrade.last_key = last_key;
-        if has_own {
-            let is_lower = |(name, count): &(AppName, u32)| upgrade.counts.counts.get(name) > Some(count);
-            account.terms.lower_counts.extend(counts.into_iter().filter(is_lower));
-        } else if upgrade.counts.counts.size() + counts.len() <= MAX_NAMES {
-            let counts = counts.into_iter().filter(|(name, _)| name.len() <= MAX_NAME_BYTES);
-            Arc::make_mut(&mut upgrade.counts).counts.extend(counts);
-        }
-    }
-
-    pub(super) fn forget_upgrades(&mut self, env: &mut Env) {
-        for (stock, account) in self.iter_mut() {
-            let is_whole = account.is_caught_up || stock.source == stock.destination;
-            let is_over = |upgrade: &mut Upgrade| account.entries.range(..=upgrade.last_key).next().is_none();
-            if is_whole && account.terms.upgrade.take_if(is_over).is_some() {
-                account.terms.store(env, *stock);
-            }
-        }
-    }
-}
-
-impl Ledger {
     /// Call once every record has been loaded.
     pub(super) fn settle_terms(&mut self, env: &mut Env) {
         for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
@@ -335,5 +234,104 @@ impl Ledger {
         let counts = self.first_upgrade.as_ref().map_or(first.clone(), lowered);
         env.journal.put(Record::Upgraded, self.first_upgrade.insert(counts));
         Some(())
+    }
+
+    /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
+    pub fn on_old_disk(&mut self, env: &mut Env) {
+        for (stock, account) in self.accounts.iter_mut() {
+            account.terms.rolled_back_at = account.holds_keys().then_some(env.now);
+            if account.holds_keys() && !account.is_caught_up && stock.peer_of(env.me()).is_some() {
+                account.terms.is_from_old_disk = true;
+                account.terms.store(env, *stock);
+            }
+        }
+    }
+
+    /// The source has said what its setting is.
+    pub fn on_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
+        let account = self.account(stock);
+        account.terms.sources_s = lifetime_s;
+        account.terms.peers_longest_s = account.terms.peers_longest_s.max(lifetime_s);
+        account.review_terms(env, stock);
+    }
+
+    /// The destination has said what it last heard of this source's setting. An earlier run may have died before it stored that.
+    pub fn on_former_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
+        // The other node may be a keeper.
+        let is_concerned = |id: &StockId| *id == stock || [id.source, id.destination] == [stock.source; 2];
+        for (id, account) in self.accounts.iter_mut().filter(|(id, it)| is_concerned(id) && it.holds_keys()) {
+            let terms = &mut account.terms;
+            if lifetime_s > terms.longest_since(terms.loaded_at) {
+                terms.earlier.push((terms.loaded_at, lifetime_s));
+                terms.store(env, *id);
+            }
+        }
+    }
+
+    pub fn on_longest_lifetime(&mut self, stock: StockId, lifetime_s: u64) {
+        self.account(stock).terms.peers_longest_s = lifetime_s;
+        // The other node may be a keeper.
+        let own = self.accounts.iter_mut().filter(|(id, _)| [id.source, id.destination] == [stock.source; 2]);
+        own.for_each(|(_, it)| it.terms.peers_longest_s = it.terms.peers_longest_s.max(lifetime_s));
+    }
+
+    /// Call before a lost key is entered. One for a pair at this node comes back through the stocks that it leads.
+    pub(super) fn restore_terms(&mut self, env: &mut Env, stock: StockId) {
+        let longest_s = if stock.source == stock.destination {
+            let led = self.accounts.iter().filter(|(id, _)| id.source == stock.source);
+            led.map(|(_, account)| account.terms.peers_longest_s).max().unwrap_or(0)
+        } else {
+            self.account(stock).terms.peers_longest_s
+        };
+        let account = self.account(stock);
+        account.terms.restored.retain(|(_, lifetime_s)| *lifetime_s > longest_s);
+        account.terms.restored.push((env.now, longest_s));
+        account.open_terms(env, stock);
+    }
+
+    /// The terms, for the other node, which may have lost its own.
+    pub(super) fn upgrade_messages(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
+        let account = self.account(stock);
+        let heard = (stock.source != env.me()).then_some(TermsMessage::Lifetime(account.terms.sources_s));
+        let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0));
+        let lifetimes = heard.into_iter().chain([longest]).map(Message::from);
+        let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return lifetimes.collect() };
+        let mut counts =
+            BTreeMap::from_iter(counts.counts.iter().map(|(name, count)| (name.clone(), *count)));
+        // A name that was first revoked later must be listed, since no part says that another lacks it.
+        if account.has_bytes_up_to(*last_key) {
+            env.config.revocations.counts.keys().for_each(|name| _ = counts.entry(name.clone()).or_default());
+        }
+        Vec::from_iter(counts)
+            .chunks(NAMES_PER_MESSAGE)
+            .map(|part| TermsMessage::Upgraded(*last_key, part.to_vec()).into())
+            .chain(lifetimes)
+            .collect()
+    }
+
+    /// A node that still has such keys keeps its own counts, until it [settles](Terms::settle_counts) them.
+    pub fn on_upgraded(&mut self, stock: StockId, last_key: KeyId, counts: Vec<(AppName, u32)>) {
+        let account = self.account(stock);
+        let last_key = account.terms.upgrade.as_ref().map_or(last_key, |own| own.last_key.max(last_key));
+        let has_own = account.has_bytes_up_to(last_key);
+        let upgrade = account.terms.upgrade.get_or_insert_default();
+        upgrade.last_key = last_key;
+        if has_own {
+            let is_lower = |(name, count): &(AppName, u32)| upgrade.counts.counts.get(name) > Some(count);
+            account.terms.lower_counts.extend(counts.into_iter().filter(is_lower));
+        } else if upgrade.counts.counts.size() + counts.len() <= MAX_NAMES {
+            let counts = counts.into_iter().filter(|(name, _)| name.len() <= MAX_NAME_BYTES);
+            Arc::make_mut(&mut upgrade.counts).counts.extend(counts);
+        }
+    }
+
+    pub(super) fn forget_upgrades(&mut self, env: &mut Env) {
+        for (stock, account) in self.accounts.iter_mut() {
+            let is_whole = account.is_caught_up || stock.source == stock.destination;
+            let is_over = |upgrade: &mut Upgrade| account.entries.range(..=upgrade.last_key).next().is_none();
+            if is_whole && account.terms.upgrade.take_if(is_over).is_some() {
+                account.terms.store(env, *stock);
+            }
+        }
     }
 }

@@ -52,7 +52,7 @@ pub(in crate::stock) struct LedgerSync {
 impl LedgerSync {
     pub fn open(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
-        ledger.accounts.begin_comparing(env, shared.id).into_iter().for_each(|message| shared.send(message));
+        ledger.begin_comparing(env, shared.id).into_iter().for_each(|message| shared.send(message));
         Self { comparison: Some(Comparison::open(ledger, shared)), ..Self::default() }
     }
 
