@@ -23,6 +23,7 @@ Then came kills, pauses, blackouts, and empty and old disks, some of those writt
 | 4 | 12,497 | 3,167 | 1 | 0 |
 | 101 | 12,845 | 3,355 | 0 | 0 |
 | 201, with 64 changes of storage key | 7,209 | 1,903 | 1 | 0 |
+| 203, with 74 | 8,564 | 2,091 | 0 | 0 |
 
 The marked repeats were not traced to their faults. The script was not kept, and no defect was planted to test it.
 
@@ -30,13 +31,15 @@ The marked repeats were not traced to their faults. The script was not kept, and
 
 The recorder of [an earlier review](gathering-and-the-promises.md) ran unchanged, with its checks of answers, trails and decrypted files.
 Its plans were `budget-twins` (seeds 1961, 1971), `sites-twins` (1962, 1970), `moving-twins` (1963, 1972), `far` (1964), `gateways-twins` (1965), `sites` (1966) and `copies-twins` (1967), for 80 s each.
-They issued 49,300 keys. Of 9,250 that were sought in a machine's files 5 s after they were read, two were there, both after a lost disk, which the checker excuses.
+Then, for 60 s each from seed 1973: `large-twins`, `lifetimes-twins`, `names-twins`, `far-twins`, `reshaping-twins`, `budget` and `sites-changes-twins`.
+They issued 84,800 keys. It sought 13,200 in a machine's files 5 s after they were read, and 640 after they had expired or been revoked. It excused all that it found, since their node had lost a disk: at least 11 read keys and 170 expired ones.
 
 | What it reported | Why that is no bug |
 |---|---|
 | Keys lost by a slave that drops a reply and reuses its connection, with no token | The [manual](../../docs/api.md#lost-replies) says so. |
-| `trail-gap` at the end, 6 times | Each site had had an old disk or a second copy, and the alarm lasts two minutes. |
+| `trail-gap` at the end, 10 times | It lasts two minutes after an old disk or a second copy. The first six were traced to those. |
 | A revoked master's keys served abroad, 14 times | The slave had been sent each before the revocation, and [a void spares those](../../docs/gateways.md#what-a-peer-sees). |
+| A master served 1.4 s ahead of its cap, once | That figure comes from charging a call at its retry. Charged at its first try, which a paused machine answered, the master was under 1 s ahead. |
 | A key with no path, between two nodes | The slave was at the master's node, its recovery node, as `evacuate --back` then said. The checker had not seen that recovery. |
 
 ## Seen once, and not explained
@@ -45,4 +48,4 @@ With a build from before `ae44beee` and a token that hung, one of three open con
 
 ## Not run
 
-Approvals; an HSM with takeovers or recovery; power cuts; backlogs large enough for the steps of a takeover to matter; a recorder 75 ms away, where a call is served at its second try. That code was only read.
+Any change after `4c5f4cf0`, such as the new order of commits; approvals; an HSM with takeovers or recovery; power cuts; backlogs large enough for the steps of a takeover to matter; a recorder 75 ms away, where a call is served at its second try. That code was only read.
