@@ -42,10 +42,14 @@ They issued 84,800 keys. It sought 13,200 in a machine's files 5 s after they we
 | A master served 1.4 s ahead of its cap, once | That figure comes from charging a call at its retry. Charged at its first try, which a paused machine answered, the master was under 1 s ahead. |
 | A key with no path, between two nodes | The slave was at the master's node, its recovery node, as `evacuate --back` then said. The checker had not seen that recovery. |
 
-## Seen once, and not explained
+## Again at `85376a92`
+
+Seed 205 (6,034 replies, 57 changes of storage key), `sites-twins` 1981 and `budget-twins` 1982 (35 s each, 5,102 keys) showed nothing new. One more alarm outlasted its run, and was not looked at.
+
+## Not explained
 
 With a build from before `ae44beee` and a token that hung, one of three open connections was lost in each of three runs. In the one that was timed, its call seems to have waited 3 s. No later run on `4c5f4cf0` showed it.
 
 ## Not run
 
-Any change after `4c5f4cf0`, such as the new order of commits; approvals; an HSM with takeovers or recovery; power cuts; backlogs large enough for the steps of a takeover to matter; a recorder 75 ms away, where a call is served at its second try. That code was only read.
+Any change after `85376a92`, such as the new order of commits; approvals; an HSM with takeovers or recovery; power cuts; backlogs large enough for the steps of a takeover to matter; a recorder 75 ms away, where a call is served at its second try. That code was only read.
