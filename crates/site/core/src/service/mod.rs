@@ -155,6 +155,10 @@ impl Service {
             Stage::Collect(request, arrived) => {
                 collect::look(env, stocks, &mut self.guesses, request, arrived)
             }
+            Stage::Reply(reply) if self.overdue.is_overtaken(&reply) => {
+                Stage::Reply(reply).withdraw(env, stocks);
+                Step::refuse(crate::Refusal::Overloaded)
+            }
             Stage::Reply(reply) => reply.look(env, stocks, call.deadline, self.queues.is_behind(call.id)),
         });
         if !matches!(step, Step::Wait(..)) {

@@ -22,6 +22,10 @@ struct Pair {
     kept: Vec<(IssueRequest, Stage, Micros)>,
     /// The highest that a reply has had since the pair was entered here.
     sent: KeyId,
+    /// The highest that a next try has taken over.
+    resumed: KeyId,
+    /// Until then, new keys have lately been in time. A next try would only be overtaken by them.
+    is_served_until: Micros,
     until: Micros,
 }
 
@@ -63,9 +67,10 @@ impl Overdue {
         None
     }
 
-    /// How this order goes on from an earlier call. Only replies that left before it came bound its IDs.
+    /// How this order goes on from an earlier call.
     pub fn resume(&mut self, env: &mut Env, stocks: &mut Stocks, order: &Order) -> Option<Stage> {
         let pair = (!self.0.is_empty()).then(|| self.0.get_mut(&names(&order.request)))??;
+        let is_needed = env.now >= pair.is_served_until || order.request.retry.is_some();
         loop {
             let place = pair.kept.iter().position(|(kept, ..)| is_like(kept, &order.request))?;
             let (request, stage, _) = pair.kept.remove(place);
@@ -73,7 +78,9 @@ impl Overdue {
             let order = Order { request, is_charged: true, ..order.clone() };
             match stage {
                 Stage::Issue(_, begun) => return Some(Stage::Issue(order, begun)),
-                Stage::Reply(mut reply) if reply.ids[0] > pair.sent && are_whole(env, stocks, &reply.ids) => {
+                Stage::Reply(mut reply)
+                    if reply.ids[0] > pair.sent && is_needed && are_whole(env, stocks, &reply.ids) =>
+                {
                     let backing = match &mut reply.to {
                         Caller::Master(Backing::Confirmed { order, .. } | Backing::Destination(order)) => {
                             Some(order)
@@ -83,12 +90,21 @@ impl Overdue {
                     for earlier in backing.into_iter().chain(&mut reply.unbound).chain(&mut reply.watched) {
                         **earlier = order.clone();
                     }
-                    pair.until = env.now + KEPT_FOR;
+                    (pair.until, pair.resumed) =
+                        (env.now + KEPT_FOR, pair.resumed.max(reply.ids[reply.ids.len() - 1]));
                     return Some(Stage::Reply(reply));
                 }
                 outdated => outdated.withdraw(env, stocks),
             }
         }
+    }
+
+    /// Whether a higher ID has left while this waited for its next try's confirmation.
+    pub fn is_overtaken(&self, reply: &Reply) -> bool {
+        let order = reply.watched.as_ref().filter(|order| order.request.retry.is_none());
+        order
+            .and_then(|order| self.0.get(&names(&order.request)))
+            .is_some_and(|pair| reply.ids[0] < pair.sent)
     }
 
     /// A master is being sent these, so no lower ID may follow.
@@ -101,6 +117,9 @@ impl Overdue {
             && let Some(pair) = self.0.get_mut(&[issued.master.clone(), issued.slave.clone()])
         {
             pair.sent = pair.sent.max(*id);
+            if *id > pair.resumed && issued.retry.is_none() {
+                pair.is_served_until = env.now + SECOND;
+            }
         }
     }
 
