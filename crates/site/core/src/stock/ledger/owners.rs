@@ -126,7 +126,10 @@ impl Ledger {
         let (untagged, is_short) =
             (claim.id.untagged(), claim.master.len().max(claim.slave.len()) <= MAX_NAME_BYTES);
         let account = self.accounts.account(stock);
-        let Some(HeldKey { stored, .. }) = account.entries.get_mut(&untagged) else {
+        // A run that has been replaced may still have it ready.
+        let Some(HeldKey { stored, .. }) =
+            account.entries.get_mut(&untagged).filter(|held| held.may_be_issued())
+        else {
             return;
         };
         let is_awaited = stored.issued.is_none() && stored.key.is_some() && stored.stage.is_read();
