@@ -67,9 +67,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let uri = args.wrap.as_deref().or(wrapper.as_deref().map(Wrapper::uri).filter(|_| !args.no_wrap));
     let wrapper = uri.map(Wrapper::new).transpose()?;
     if let (true, Some(wrapper)) = (args.keep, &wrapper) {
-        replace_file(&file.0, &wrapper.wrap(&secret)?)?;
+        replace_file(&file.path, &wrapper.wrap(&secret)?)?;
         let masks = keybraid_config::wrap_masks(&folder).context(Begun)?;
-        masks.iter().chain([&file.0]).try_for_each(|path| give_to_folders_owner(path)).context(Begun)?;
+        masks.iter().chain([&file.path]).try_for_each(|path| give_to_folders_owner(path)).context(Begun)?;
         println!("The storage key and the masks are wrapped.");
         return Ok(ExitCode::SUCCESS);
     }

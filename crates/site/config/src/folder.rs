@@ -65,7 +65,7 @@ impl Folder {
         let data = data.map_or_else(|| folder.join(&settings.data), Path::to_path_buf);
         folder.sealed = Some(SealedFile {
             path: data.join(SEALED_RECORD),
-            key: StorageKeyFile(folder.join(&settings.storage_key)),
+            key: StorageKeyFile::new(folder.join(&settings.storage_key)),
         });
         folder.reopen()
     }
@@ -176,7 +176,13 @@ impl Folder {
 
     /// What wraps the latest storage key, if anything does.
     pub(super) fn wrapper(&self) -> Result<Option<Arc<Wrapper>>> {
-        self.sealed.as_ref().map_or(Ok(None), |sealed| Ok(sealed.key.latest()?.wrapper))
+        self.sealed.as_ref().map_or(Ok(None), |sealed| sealed.key.wrapper())
+    }
+
+    /// The folder's own if that is the one named, so that what has been read of it is remembered.
+    pub(super) fn storage_key(&self, name: &Path) -> StorageKeyFile {
+        let (path, own) = (self.join(name), self.sealed.as_ref().map(|sealed| &sealed.key));
+        own.filter(|own| own.path == path).cloned().unwrap_or_else(|| StorageKeyFile::new(path))
     }
 
     pub(super) fn in_data(&self, name: &str) -> Option<PathBuf> {
@@ -359,13 +365,13 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let sealed = SealedFile {
             path: dir.path().join("data/configuration"),
-            key: StorageKeyFile(dir.path().join("storage.key")),
+            key: StorageKeyFile::new(dir.path().join("storage.key")),
         };
-        fs::write(&sealed.key.0, "one key\n".repeat(8)).unwrap();
+        fs::write(&sealed.key.path, "one key\n".repeat(8)).unwrap();
         let folder = recorded(dir.path(), Some(sealed.clone()));
         assert_eq!(texts(&folder.reopen().unwrap()), ["new"; 3]);
         assert!(!String::from_utf8_lossy(&fs::read(&sealed.path).unwrap()).contains("shared"));
-        fs::write(&sealed.key.0, "another".repeat(8)).unwrap();
+        fs::write(&sealed.key.path, "another".repeat(8)).unwrap();
         assert!(format!("{:#}", folder.reopen().err().unwrap()).contains("another storage key"));
     }
 }

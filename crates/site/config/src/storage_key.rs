@@ -2,8 +2,9 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use keybraid_store::Store;
@@ -23,20 +24,59 @@ impl StorageKey {
 }
 
 #[derive(Clone)]
-pub struct StorageKeyFile(pub PathBuf);
+pub struct StorageKeyFile {
+    pub path: PathBuf,
+    /// Clones share it.
+    last_read: Arc<Mutex<Option<LastRead>>>,
+}
+
+#[derive(Clone)]
+struct LastRead {
+    version: Option<Version>,
+    wrapper: Option<Arc<Wrapper>>,
+}
+
+/// The inode, the length and the time of the last change.
+type Version = (u64, u64, i64, i64);
 
 impl StorageKeyFile {
+    pub(crate) fn new(path: PathBuf) -> Self {
+        Self { path, last_read: Arc::default() }
+    }
+
     pub fn read(&self) -> Result<StorageKey> {
-        read(&self.0)
+        let (version, key) = (self.version(), read(&self.path)?);
+        *self.last_read.lock().expect("no holder panics") =
+            Some(LastRead { version, wrapper: key.wrapper.clone() });
+        Ok(key)
+    }
+
+    /// What wraps the [latest](Self::latest) key, if anything does. The file is read again only once it has changed,
+    /// since it may be a pipe, or be taken away after the start.
+    pub fn wrapper(&self) -> Result<Option<Arc<Wrapper>>> {
+        if let Ok(Some(next)) = self.read_next() {
+            return Ok(next.wrapper);
+        }
+        let last = self.last_read.lock().expect("no holder panics").clone();
+        match last.filter(|last| self.version().is_none_or(|now| last.version == Some(now))) {
+            Some(last) => Ok(last.wrapper),
+            None => Ok(self.read()?.wrapper),
+        }
+    }
+
+    /// `None` unless it is a regular file.
+    fn version(&self) -> Option<Version> {
+        let file = self.path.metadata().ok().filter(|file| file.is_file())?;
+        Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
     }
 
     pub fn next_path(&self) -> PathBuf {
-        next_key_path(&self.0)
+        next_key_path(&self.path)
     }
 
     /// Where a node says why it cannot go on to the next key.
     pub fn problem_path(&self) -> PathBuf {
-        self.0.with_added_extension("problem")
+        self.path.with_added_extension("problem")
     }
 
     /// The data may be under either key, or both, for as long as there is a next one.
@@ -56,7 +96,7 @@ impl StorageKeyFile {
 
     /// It may have been written by hand.
     pub fn sync_next(&self) -> Result<()> {
-        for path in [self.next_path(), self.0.with_file_name(".")] {
+        for path in [self.next_path(), self.path.with_file_name(".")] {
             match File::open(&path).and_then(|file| file.sync_all()) {
                 // So say file systems that cannot be written.
                 Err(cause)
@@ -70,14 +110,14 @@ impl StorageKeyFile {
     /// Once nothing is under the old key.
     pub fn promote_next(&self) -> Result<()> {
         let rename = || {
-            std::fs::rename(self.next_path(), &self.0)?;
-            File::open(self.0.with_file_name("."))?.sync_all()
+            std::fs::rename(self.next_path(), &self.path)?;
+            File::open(self.path.with_file_name("."))?.sync_all()
         };
         rename().with_context(|| {
             format!(
                 "all that is left is to put {} in place of {}",
                 self.next_path().display(),
-                self.0.display()
+                self.path.display()
             )
         })
     }
@@ -91,4 +131,22 @@ fn read(path: &Path) -> Result<StorageKey> {
         anyhow::Ok(StorageKey { secret, wrapper: Wrapper::of(&file)? })
     };
     read().with_context(|| path.display().to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_wraps_the_key_is_remembered_until_its_file_changes() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = StorageKeyFile::new(dir.path().join("storage.key"));
+        assert!(file.wrapper().is_err());
+        std::fs::write(&file.path, "7".repeat(64)).unwrap();
+        file.clone().read().unwrap();
+        std::fs::remove_file(&file.path).unwrap();
+        assert!(file.wrapper().unwrap().is_none());
+        std::fs::write(&file.path, "pkcs11:object=wrap").unwrap();
+        assert!(format!("{:#}", file.wrapper().err().unwrap()).contains("a URI alone"));
+    }
 }

@@ -46,6 +46,6 @@ pub(crate) fn check_keys_stay(
 
 impl Loaded {
     pub fn storage_key(&self) -> crate::StorageKeyFile {
-        crate::StorageKeyFile(self.folder.join(&self.settings.storage_key))
+        self.folder.storage_key(&self.settings.storage_key)
     }
 }

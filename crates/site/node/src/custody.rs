@@ -39,7 +39,7 @@ impl TokenWatch {
 
 fn probe(config: &Loaded) -> Result<()> {
     config.credentials.probe()?;
-    let wrapper = config.storage_key().latest().ok().and_then(|key| key.wrapper);
+    let wrapper = config.storage_key().wrapper().ok().flatten();
     Ok(wrapper.map_or(Ok(()), |wrapper| wrapper.probe())?)
 }
 
