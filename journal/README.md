@@ -15,6 +15,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [takeover](decisions/takeover.md): one process at a time, and the vote between two machines.
 - [voters](decisions/voters.md): who votes, changing the list, and losing a machine at every site.
 - [quicker-takeover](decisions/quicker-takeover.md): where the time and the link key go in a change of role.
+- [takeover-with-a-backlog](decisions/takeover-with-a-backlog.md): a change of role while a million keys wait.
+- [pulse](decisions/pulse.md): telling a busy partner from a dead one.
 - [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
 - [comparing-ledgers](decisions/comparing-ledgers.md): sending only what differs.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
@@ -46,6 +48,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [long-runs](decisions/long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
 - [guarantees](decisions/guarantees.md): key held for critical pairs, and rates that are reserved.
 - [distance](decisions/distance.md): far pairs that wait for nothing far.
+- [slow-pairs](decisions/slow-pairs.md): supply for pairs that seldom ask.
 - [hard-paths](decisions/hard-paths.md): refusals on paths that are hard to find or to cross.
 - [sharing-a-stock](decisions/sharing-a-stock.md): fairness between pairs of applications at the same two nodes.
 - [solving-the-bound](decisions/solving-the-bound.md): computing the most that any routing could carry.
@@ -65,6 +68,9 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [handshake-storms](decisions/handshake-storms.md): callers who hang up and dial again.
 - [quick-build](decisions/quick-build.md): a release build for half the CPU.
 - [store](decisions/store.md): a journal in front of SQLite.
+- [log-records](decisions/log-records.md): one record for a commit's keys, and packed pages.
+- [threads-and-ticks](decisions/threads-and-ticks.md): a thread for the engine, and work in ticks, which both lost.
+- [shards](decisions/shards.md): a design for a hub on many cores, not built.
 - [audit-trail](decisions/audit-trail.md): a trail that outlives a node, and signed exports.
 
 ## Running a network
@@ -79,6 +85,11 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [standby-machines](decisions/standby-machines.md): a standby's identity, clients and costs on real machines.
 - [telling-the-operator](decisions/telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.
 - [tunnel-agent](decisions/tunnel-agent.md): keying WireGuard and IPsec.
+- [proxy](decisions/proxy.md): protecting any TCP stream.
+- [java-client](decisions/java-client.md): a client with no native code.
+- [keys-in-an-hsm](decisions/keys-in-an-hsm.md): private keys and masks in a token.
+- [changing-the-storage-key](decisions/changing-the-storage-key.md): on a running machine, through any crash.
+- [diagnosis](decisions/diagnosis.md): saying why a pair is slow, and whether a machine is fit.
 - [dashboard](decisions/dashboard.md): showing who is going without.
 - [upgrades](decisions/upgrades.md): keeping a way back until `finalise`, and evacuating a node.
 - [history](decisions/history.md): the record of use and refusals, and forecasts.
@@ -140,6 +151,9 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [protocol-fixes-after-0.4.0](reviews/protocol-fixes-after-0.4.0.md): recorded clients under faults, on the fixes to the protocol.
 - [gateway-fixes-after-0.4.0](reviews/gateway-fixes-after-0.4.0.md): the same for gateways, guarantees and the operator's tools.
 - [changed-checks-after-0.4.0](reviews/changed-checks-after-0.4.0.md): which checks changed, and which closed bugs have a narrower case.
+- [store-and-takeovers](reviews/store-and-takeovers.md): a model's fault check of the log records, takeovers and the upgrade.
+- [proxy](reviews/proxy.md): a model's review and trials of the proxy and the Java client.
+- [changed-checks-for-0.5.0](reviews/changed-checks-for-0.5.0.md): which checks changed with those, and which are looser.
 
 ## Measurements
 

@@ -388,6 +388,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1484](A1484.md): a bundle that is one change behind undoes `revoke-cert`, once all nodes restart
 - [A1580](A1580.md): a `pkcs11:` URI was read as a path, and printed with its PIN
 - [A1746](A1746.md): a stopped gateway retires with voids owed, after a `restrict`
+- [A1960](A1960.md) (**open**): a machine whose key's token is away hears of no revocation, and serves revoked applications over open connections
 
 ## Wrong answers
 
@@ -806,6 +807,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1743](S1743.md) (**open**): a restart stops every peer's keys while a gateway's neighbour is dead
 - [S1745](S1745.md): for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
 - [S1820](S1820.md): after an evacuation with a backlog, a site's machines took over from each other without end
+- [S1980](S1980.md) (**open**): one peer can take all of a proxy's connections
 
 ## Not served in 200 ms, or not refused at once
 

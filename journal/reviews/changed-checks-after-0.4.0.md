@@ -73,28 +73,23 @@ It only read them, except where a row says **mended**. For those it ran the test
 
 ## Closed, with a narrower case left
 
-K948, K1282 and L936 were among these, and are open again. None of the rest has its own title in the list of known issues. Each should, as open or as a limit.
+None of these has its own title in the list of known issues. Each should, as open or as a limit.
 
 | Bug | What is left | List as |
 |---|---|---|
-| K490 | `wg set` at both ends, or files that nobody has checked, still pass traffic under no key of the network's | Limit |
-| K960 | With ESP in user space, a connection that is loaded later carries the traffic until an agent looks. Only those looks guard a steered child. | Limit |
+| K490, K960 | Root's changes between two of an agent's looks, and the same key in two files that nobody has checked. The manual states both. | Limit |
 | T781 | After one crash, a key that was just read can stay on **both** disks until it expires, although the node is back. K726's title has only a silent node. | Limit |
 | K1361 | The key stays if the master's node also dies before it has stored the reading | Limit, with K726 |
 | L1490, L1482 | A slave that closes at once with its reply unread loses the key after a minute of newer ones, or after `quota_keys` of them. It needs no token for that. | Limit, with L1200 |
 | K1481 | At the master's limit, a slave that had timed out can lose its key, which 0.4.0 kept. Below it, collected keys still stay for their lifetime. | Limit |
-| L78 | Besides L1700 and L1703: a slave that asks before its batch is named, over 16 runs, a missed first bind, a retired end, or an imported key. Each gets 400, and none has a test. A key can also come back after its lifetime. | Open, with L1700 |
+| L78 | An imported key is lost if its gateway's book was restored too. A key that comes back gets a fresh lifetime. | Limit |
 | K1093 | `--force` can retire most keepers at once, and IDs go with the last gateway and its neighbours | Limit |
-| K1114 | Two operators who enrol one name at once can change its form | Open |
 | W1262 | A clock that is put forward while its machine is stopped still reads as time down | Limit |
 | W1263 | A disk from after the last note hides up to 2 s of events, and `verify` passes | Limit |
 | K1002 | Some keys that took two paths are marked as single-path | Limit |
 | L21, L673 | A key that was marked or relayed before its slave's terms were narrowed is refused to that slave | Limit |
 | W1681 | With no cover before a death, its row can begin 30 s early | Limit |
 | T780 | S11's hung calls still show only by timing | Open, with S11 |
-| K1091 | A piece of the cut still outranks a later peer that the agent does not guard | Open, with K948 |
-| K1521 | If the source's recorder has lost its disk too, a read key stays for its lifetime | Open |
-| K1741 | The gateway's node may lose its book, or be retired, before new keepers have heard it | Open |
 | K1744 | `--check` passes a file that leaves out the child that it named, and that traffic leaves in clear | Limit |
 | S1020, W786 | A former home that has let its recorder go holds up tokens for a lifetime, mostly for nothing | Open |
 

@@ -85,13 +85,11 @@ fn a_restarted_node_with_many_deeds_would_refuse_in_time() {
 /// A site's two machines share a core, which each has in turn.
 #[test]
 fn two_machines_that_are_equally_short_of_cpu_keep_their_roles() {
-    let takeovers = |slice: Micros| {
+    let takeovers = |slice: Micros, pulsing: &[Side]| {
         let mut net = Net::warm();
         net.world().add_standby(A);
         net.wait(3 * SECOND);
-        [Side::First, Side::Second]
-            .into_iter()
-            .for_each(|side| net.world().keep_pulse(keybraid_core::MachineId { node: A, side }));
+        pulsing.iter().for_each(|&side| net.world().keep_pulse(keybraid_core::MachineId { node: A, side }));
         let mut runs = vec![net.status(A).run];
         for side in [Side::Second, Side::First].into_iter().cycle().take(40) {
             let wait = net.begin(at(side, Fault::Pause(A)));
@@ -103,6 +101,10 @@ fn two_machines_that_are_equally_short_of_cpu_keep_their_roles() {
         runs.dedup();
         runs.len() - 1
     };
-    assert_eq!(takeovers(30 * MILLISECOND), 0);
-    assert_eq!(takeovers(120 * MILLISECOND), 0, "there was a needless takeover");
+    assert_eq!(takeovers(30 * MILLISECOND, &[]), 0);
+    assert_eq!(
+        takeovers(120 * MILLISECOND, &[Side::First, Side::Second]),
+        0,
+        "there was a needless takeover"
+    );
 }
