@@ -696,7 +696,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
-- [S88](S88.md) (**open**): a shielded pair within a site can get no large batches if all other sites are far
+- [S88](S88.md): a shielded pair within a site can get no large batches if all other sites are far
 - [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): a site among a minority of its witnesses stops if its standby restarts
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
@@ -717,7 +717,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S350](S350.md): a key within a lost site did not follow its slave beyond the recovery node
 - [S351](S351.md): a retry waited for pads that no keeper would send
 - [S370](S370.md): an export that was killed and resumed left a file that could not be read
-- [S420](S420.md) (**open**): on far, lossy lines, a pair that asks for the largest batches gets none
+- [S420](S420.md): on far, lossy lines, a pair that asks for the largest batches gets none
 - [S421](S421.md): a recovered pair stopped when its recovery node lost its disk
 - [S460](S460.md): with slow syncs, a pair can be refused long after a fault
 - [S480](S480.md): a machine that missed a change of `approvals` took no later change

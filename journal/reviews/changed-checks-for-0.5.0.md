@@ -1,6 +1,6 @@
 # Checks that changed for 0.5.0
 
-A model that wrote none of them read the existing tests, scripts and judges that changed from `a7ea154d` to `fb0d8f3a`, and those changed with the order of commits (S88, S420, P761, P1331 and `half_recorded`). It ran none of them. That order has not landed, so those five and S88 are as they were. The 30 ms case of `two_machines_that_are_equally_short_of_cpu_…` has since been restored.
+A model that wrote none of them read the existing tests, scripts and judges that changed from `a7ea154d` to `fb0d8f3a`, and those changed with the order of commits (S88, S420, P761, P1331 and `half_recorded`). It ran none of them. That order has not landed, so the last three are as they were. The marks of S88 and S420 went all the same, since their seeds pass. The 30 ms case of `two_machines_that_are_equally_short_of_cpu_…` has since been restored.
 In unit tests beside the code, it looked only around assertions that were removed.
 
 ## Looser, or moved without a traced cause
