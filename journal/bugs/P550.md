@@ -30,6 +30,6 @@ Links that do carry bulk would keep the narrow window, and so its detours. Their
 **Fix.** `leeway_s` widens the window only for the price, so bulk is admitted as before. Keys served in the first 200 s burn 588.0 Mbit, and whole runs of seeds 12 and 13 miss none of 6.8 million.
 When it was first tried, `tidewater_on_slow_lines_refuses_nobody_once_it_has_started` failed on one rekey. That refusal was never traced, and the test passes since other changes moved its timing.
 
-With it, `simulate saturation --seed 12 --load 1.2654` refuses none of 6,833,144. The other four seeds have not been run again.
+With it, `simulate saturation --seed 12 --load 1.2654` refuses none of 6,833,144. The other four seeds have not been run again. Seed 1391 is among the 2,000 that the search's test runs.
 
 **Test.** `what_holds_bulk_back_burns_no_key_where_there_is_no_bulk` in `crates/lab/sim/tests/scenarios/thin_supply.rs`. Without the fix, its network burns 1.2% more.

@@ -42,6 +42,6 @@ Each loss costs up to 70 ms, or 95 at a relay that has no calls. A master's clie
 The last wait is now 5 ms, and that rekey takes 194. **No change removes the rest:** a key must be stored at both ends, and three silences of 70 ms in turn exceed 200 ms. Only quicker takeovers would make them rarer, at the price of needless ones ([S11](S11.md)).
 
 Waiting only 30 ms for a second lane in a node's first second saved 880005899, and no other. It was not kept, since it marks more keys as single-path after every start.
-Seed 450191820 has passed since [W71](W71.md) changed its timing, as has 770001729 since keys became hybrid. Seed 770036320 has since views. Seeds 20020375 and 20021556 missed because a lone relay had lost its quorum with its witnesses' first machines, and so could grant no pad. Such a node now takes witnesses without standbys.
+Seed 450191820 passed once [W71](W71.md) had changed its timing. It misses again, probably since [new prices](P550.md) changed its paths, and is expected to. Seed 770001729 has passed since keys became hybrid. Seed 770036320 has since views. Seeds 20020375 and 20021556 missed because a lone relay had lost its quorum with its witnesses' first machines, and so could grant no pad. Such a node now takes witnesses without standbys.
 
 `a_request_would_outlast_takeovers_that_come_in_turn` in `scripted/supply/hitches.rs` stages four silences in turn, and is expected to fail.

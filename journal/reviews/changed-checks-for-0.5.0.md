@@ -38,3 +38,10 @@ In unit tests beside the code, it looked only around assertions that were remove
 - K1285 no longer waits for the cut. The tests of `ledger/pages.rs` moved to `storing.rs` with their assertions. The rest are renames and new arguments.
 
 The scripts of L1747, W1561, W1721 and P1331 were deleted for Rust tests. Those were not compared with them case by case.
+
+## After this review
+
+Nobody has reviewed these.
+
+- **Looser:** seed 450191820 had to pass, and is now [P8](../bugs/P8.md)'s expected failure. It is that bug's own seed, and had passed by timing.
+- [T780](../bugs/T780.md) is open again, since S11 has lost its test in virtual time.
