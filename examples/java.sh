@@ -9,7 +9,7 @@ sed 's/\.0, swing/0.0, swing/' "$examples/small.toml" >network.toml
 start_network network.toml --standbys
 
 : >java.log
-exec {input}> >(exec java -cp "$class_path" "$examples/../java/examples/Rekey.java" "$(urls west)" "$(urls east)" >java.log 2>&1)
+exec {input}> >(exec java -XX:-UsePerfData -cp "$class_path" "$examples/../java/examples/Rekey.java" "$(urls west)" "$(urls east)" >java.log 2>&1)
 java=$!
 hundreds() { grep -cx '[0-9]*' java.log || true; }
 has_done() { (($(hundreds) >= $1)); }

@@ -49,7 +49,9 @@ def until(look: Callable[[], T | None]) -> T:
 @cache
 def java() -> list[str]:
     built = subprocess.run([ROOT / "java/build.sh"], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-    return ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", f"{built}:{ROOT}/java/target/test-classes"]
+    # A JVM with the same ID in another namespace would share its file of counters, and it warns of that on stdout.
+    options = ["-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
+    return ["java", *options, "-cp", f"{built}:{ROOT}/java/target/test-classes"]
 
 
 def command(kind: str) -> list[str]:
