@@ -174,6 +174,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [recorders-and-copies](measurements/recorders-and-copies.md): what recorders beside standbys and copies of the trail cost.
 - [release-0.4.0](measurements/release-0.4.0.md): five drills beside 0.3.0, with every run.
 - [fixes-after-0.4.0](measurements/fixes-after-0.4.0.md): three drills beside 0.4.0, mostly on starved hosts.
+- [first-redesigns-after-0.4.0](measurements/first-redesigns-after-0.4.0.md): slower than 0.4.0 in most cases, and worse at takeovers.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.

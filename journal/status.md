@@ -5,9 +5,11 @@ Where each issue stands, on the way from 0.4.0 (`e6b9ed0f`) to 0.5.0.
 ## First
 
 1. [A1960](bugs/A1960.md): a machine whose HSM is away goes on serving revoked applications. It came with the HSM.
-2. [The commit order](unfinished/commit-order.patch) is built, and not landed. See 69.
-3. Two suspected regressions: [a takeover drill that never recovered](decisions/pulse.md), and [Tidewater on 4 cores](decisions/threads-and-ticks.md).
+2. **This build is [slower than 0.4.0, and worse at takeovers](measurements/first-redesigns-after-0.4.0.md).** Tidewater takes 23% more CPU and nearly twice the wait. The takeover drill misses more, and calls hang, in one run before any fault. No cause is traced.
+   `a7ea154d` missed 4 and 7 with files in memory, and `f32312dd` [11 to 103,043](decisions/pulse.md), so bisect from there. The new shedding and pacing of handshakes are the first suspects. For the CPU they are L1260's syncs, the histograms and locked memory.
+3. [The commit order](unfinished/commit-order.patch) is built, and not landed. See 69.
 4. Run fresh seeds. Only those that the tests pin have run on this code.
+5. A stop with no page yet: a node on an empty disk, with two of its three witnesses up, is sometimes not admitted for 11 s or more. `a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_answered` shows it in one run of six with twelve copies on two cores, at `a7ea154d` too. **It can fail CI.**
 
 ## 67: use no key twice, lose none, give no wrong answer
 
@@ -19,7 +21,7 @@ The README lists no loss, leak or wrong answer but the nine limits. K948, K1282,
 | 2. Sending before a commit is ruled out by type | For messages and replies. [The outbox](decisions/outbox.md) lists what no type holds. |
 | 3. Only the nine limits are left | As listed, but for A1960 and those narrower cases |
 | 4. The judges, and 30,000 fresh seeds | T780 and T782 are open. **No fresh seeds have run.** |
-| 5. The main job runs | Not shown |
+| 5. The main job runs | `drill steady` missed nothing on 8 quiet cores, in three runs. With standbys and tokens it missed nothing on 16, in one run each with 5 and 10 ms syncs. |
 
 - L1541's fix has a cost: with a far, slow recorder a first try gets `overloaded`, and the second is served. Its first form let IDs fall, which the search caught. The mend has no scripted test, and nor has that of an underflow in `on_owner_returned`. Two more places were suspected of that underflow by reading: `on_read_away` and `believe`.
 - L1747: the reserve still goes when witnesses restart together. That is now counted and logged.
@@ -35,7 +37,7 @@ None of the six points is met.
 |---|---|
 | [A backlog](decisions/takeover-with-a-backlog.md) | With a million keys a kill costs 97 ms, a hand-over 295 ms and a restart of both machines 4.8 s, in single runs. P1400 and S1820 are fixed. S1820 has no test in CI. |
 | [Busy or dead](decisions/pulse.md) | Built. S797 is closed, and the drill shows no gain. |
-| The drill | On 12 quiet cores it missed none with files in memory, and 4,230 on a disk. |
+| The drill | Worse than 0.4.0: see above. |
 | [Past capacity](decisions/overload.md) | With standbys, late calls fell from 5–7% to 2–4%. Half of capacity is served, against 70%. Slower handshakes now fail `bench reconnect`'s 5 s. |
 | Not tried | Points 2 and 5, five times capacity, a machine lost at every site, refusing handshakes, and P3, P51, P52, P460, P560, P1265 and S90 |
 
@@ -47,7 +49,7 @@ Before it lands, trace seed 579 (**a loss**), 962 and 1458, which fail with it a
 
 ## 70: twice the rate
 
-Missed so far. [A log record for each commit](decisions/log-records.md) landed, and a key takes 400 to 900 bytes, from 1,200 to 1,600. `bench hub` exists, and serves about 25,000 rekeys a second on 8 cores, of which it uses 2.4.
+Missed so far: in one run, `four-cores` gave 0.84 of 0.4.0's rate, and 1.2 with standbys and tokens. [A log record for each commit](decisions/log-records.md) landed, and a key takes 400 to 900 bytes, from 1,200 to 1,600. `bench hub` exists, and serves about 25,000 rekeys a second on 8 cores, of which it uses 2.4.
 [Ticks and a thread for the engine](decisions/threads-and-ticks.md) lost. [Shards](decisions/shards.md) are designed, and not built.
 
 ## 71: a continent
