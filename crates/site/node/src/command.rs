@@ -83,7 +83,9 @@ impl Process {
         }
         // Every application holds a connection, and the usual soft limit is only 1,024 files.
         let raised = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files");
-        raised.and_then(|_| command()).unwrap_or_else(|error| {
+        let outcome = raised.and_then(|_| command());
+        keybraid_tls::end_token_calls();
+        outcome.unwrap_or_else(|error| {
             match self.log_format {
                 LogFormat::Json if self.log != LevelFilter::OFF => tracing::error!("{error:#}"),
                 _ => {

@@ -39,7 +39,9 @@ pub use formats::{pem_text, read_pem};
 pub use identity::{Identity, Role};
 pub use ids::Ids;
 pub use key::{key_id, read_key};
-pub use pkcs11::{Wrapper, beside, handshake, is_loaded, is_uri, refuse_pin, successor, unwrapped, uri_in};
+pub use pkcs11::{
+    Wrapper, beside, end_token_calls, handshake, is_loaded, is_uri, refuse_pin, successor, unwrapped, uri_in,
+};
 pub use request::{KeyKind, SigningRequest};
 pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};

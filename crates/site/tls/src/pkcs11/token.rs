@@ -30,6 +30,17 @@ const REINITIALISE_AFTER: Duration = Duration::from_secs(1);
 /// By process, since a forked one may not use its parent's sessions.
 type Modules = Vec<((u32, PathBuf), Arc<Module>)>;
 static MODULES: Mutex<Modules> = Mutex::new(Vec::new());
+/// Shared by each call until its thread has ended, or is given up on.
+static CALLING: RwLock<()> = RwLock::new(());
+
+/// Call as the process ends. That runs a module's destructors, which would crash a thread that was still in it.
+/// It waits up to a second for the calls under way, and no other begins afterwards.
+pub fn end_token_calls() {
+    let began = Instant::now();
+    while CALLING.try_write().map(std::mem::forget).is_err() && began.elapsed() < Duration::from_secs(1) {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
 
 pub(super) enum Fault {
     /// A fresh start may cure it.
@@ -83,6 +94,7 @@ pub(super) fn call<T: Send + 'static>(
     limit: Duration,
     work: impl Fn(&mut Session, &Uri) -> Result<T, Fault> + Send + 'static,
 ) -> Result<T, Error> {
+    let _calling = CALLING.read().expect("never poisoned");
     let module = Module::at(&uri.token.module);
     lock(&module.overdue).retain(|call| !call.is_finished());
     if lock(&module.overdue).len() >= MAX_OVERDUE {
@@ -92,7 +104,10 @@ pub(super) fn call<T: Send + 'static>(
     let run = move || drop(answer.send(own.run(&its_uri.token, &|session| work(session, &its_uri))));
     let thread = thread::Builder::new().name("pkcs11".into()).spawn(run).map_err(|cause| uri.error(cause))?;
     match outcome.recv_timeout(limit) {
-        Ok(outcome) => outcome.map_err(|cause| uri.error(cause)),
+        Ok(outcome) => {
+            let _ = thread.join();
+            outcome.map_err(|cause| uri.error(cause))
+        }
         Err(_) => {
             lock(&module.overdue).push(thread);
             Err(uri.error(format!("the token did not answer within {} s", limit.as_secs())))
