@@ -63,7 +63,7 @@ Built, and [reviewed](reviews/proxy.md), although nobody else has read `crates/e
 
 ## 73: HSMs and the storage key
 
-Built. A1960 is open. Point 2 is not shown: nobody else has tried an HSM with recovery sites, replacement, approvals or the upgrade. Locked memory costs 11% to 22% more of it.
+Built. A1960 is open. A node once crashed in SoftHSM2's thread as it stopped. It now waits for its token's calls, but that cause is inferred, and has no test. Point 2 is not shown: nobody else has tried an HSM with recovery sites, replacement, approvals or the upgrade. Locked memory costs 11% to 22% more of it.
 
 ## 74: diagnosis
 
@@ -73,7 +73,7 @@ Built, and not yet tried by anyone else. A pod that loses its volume comes back 
 
 | Step | State |
 |---|---|
-| 1. Quick checks | `.ci/quick` exists. `.ci/run` takes about 30 minutes, against 20. |
+| 1. Quick checks | `.ci/quick` exists. `.ci/run` takes about 26 minutes, against 20. |
 | 2. Code for 0.3.0 | Deleted |
 | 3. Lengths | The README and the changelog are within theirs. The manual is about 4,800 words over. |
 | 4 to 8 | To do. `docs/performance.md` still has earlier releases' figures, and the version is still 0.4.0. |
