@@ -24,6 +24,7 @@ The README lists no loss, leak or wrong answer but the nine limits. K948, K1282,
 | 5. The main job runs | `drill steady` missed nothing on 8 quiet cores, in three runs. With standbys and tokens it missed nothing on 16, in one run each with 5 and 10 ms syncs. |
 
 - L1541's fix has a cost: with a far, slow recorder a first try gets `overloaded`, and the second is served. Its first form let IDs fall, which the search caught. The mend has no scripted test, and nor has that of an underflow in `on_owner_returned`. Two more places were suspected of that underflow by reading: `on_read_away` and `believe`.
+- **Some of those were closed in part by a weaker promise.** L1541's cut-off case is not fixed: it widens the limit L782 to audit entries. W1264 left three miscounts as limits in `docs/history.md`. K490 and K960 left theirs in `docs/tunnels.md`.
 - L1747: the reserve still goes when witnesses restart together. That is now counted and logged.
 - K1741's fix widens S1742.
 - S88 and S420 were closed because their last seeds pass. Neither was traced, and no others were sought.
@@ -51,6 +52,8 @@ Before it lands, trace seed 579 (**a loss**), 962 and 1458, which fail with it a
 
 Missed so far: in one run, `four-cores` gave 0.84 of 0.4.0's rate, and 1.2 with standbys and tokens. [A log record for each commit](decisions/log-records.md) landed, and a key takes 400 to 900 bytes, from 1,200 to 1,600. `bench hub` exists, and serves about 25,000 rekeys a second on 8 cores, of which it uses 2.4.
 [Ticks and a thread for the engine](decisions/threads-and-ticks.md) lost. [Shards](decisions/shards.md) are designed, and not built.
+
+Most changes to speed were not timed alone: the parts of the log record, the shedding, and the work on takeovers.
 
 ## 71: a continent
 
