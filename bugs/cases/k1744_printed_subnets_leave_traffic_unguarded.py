@@ -4,7 +4,7 @@ import json
 import os
 import re
 
-from bugs.rig import KEYBRAID, Faults, bug, diamond, must, run, stage, up
+from bugs.rig import KEYBRAID, Faults, bug, diamond, must, run, stage, up, wait_for
 from bugs.rig.tunnels import Site
 
 Tunnels = dict[str, list[tuple[list[str], list[str]]]]
@@ -42,7 +42,7 @@ def advised(site: Site) -> Tunnels:
     }
 
 
-def after_the_advice(tunnels: Tunnels, master_of: list[str]) -> Faults:
+def after_the_advice(tunnels: Tunnels, master_of: list[str], is_in_part: bool = False) -> Faults:
     """A host behind west sends to 10.2.0.1, with the guard up and no agent."""
     with up(diamond()) as net:
         west, east = Site.both(net)
@@ -90,7 +90,23 @@ def after_the_advice(tunnels: Tunnels, master_of: list[str]) -> Faults:
 
         write_settings(west, tunnels, master_of)
         stage(not sent_in_clear(), "the refused layout is guarded")
-        write_settings(west, tunnels | advised(west), master_of)
+        mended = tunnels | advised(west)
+        if is_in_part:
+
+            def run_agent() -> None:
+                west.start_agent()
+                wait_for("the agent", lambda: west.metric("key_max_age_seconds"))
+                west.end("agent")
+
+            run_agent()
+            write_settings(west, {name: children[:1] for name, children in mended.items()}, master_of)
+            for when in "at first", "after an agent has run it", "after another":
+                if "Add a child" not in west.check().stderr:
+                    yield f"--check takes the file without the new child {when}"
+                if count := sent_in_clear():
+                    yield f"{count} packets left in clear {when}"
+                run_agent()
+        write_settings(west, mended, master_of)
         must(west.check())
         if count := sent_in_clear():
             yield f"{count} of 5 packets left in clear"
@@ -113,3 +129,12 @@ def among_three_tunnels_with_masters_at_both_ends() -> Faults:
         "plant": [(["10.1.0.0/16"], ["10.2.0.0/24"])],
     }
     yield from after_the_advice(tunnels, ["lab"])
+
+
+@bug("K1744", "fixed", seconds=8, root=True, programs=["nft", "ping"])
+def without_the_child_that_it_names() -> Faults:
+    tunnels = {
+        "office": [(["10.1.0.0/16"], ["10.2.0.0/16"])],
+        "plant": [(["10.1.7.0/24"], ["10.2.0.0/24"])],
+    }
+    yield from after_the_advice(tunnels, ["office", "plant"], is_in_part=True)

@@ -70,7 +70,8 @@ class Site:
         self.net.spawn(f"{self.name}-agent", *command, STATE_DIRECTORY=str(self.folder), PATH=f"{self.folder}:{os.environ['PATH']}")
 
     def check(self) -> Done:
-        return run(KEYBRAID, "tunnel", "--check", "--config", self.folder / "tunnel.toml")
+        env = os.environ | {"STATE_DIRECTORY": str(self.folder)}
+        return run(KEYBRAID, "tunnel", "--check", "--config", self.folder / "tunnel.toml", env=env)
 
     def end(self, program: str) -> None:
         process = self.net.others[f"{self.name}-{program}"]

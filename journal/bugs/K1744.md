@@ -8,6 +8,8 @@
 
 **Fix.** `--check` works out which packets no child would have, names a child for them, and says what happens without it.
 
-**Not covered.** `--check` sees only today's file, so it passes one that leaves such a child out. An agent cannot tell that from a subnet that was given up on purpose, so the manual says it.
+It also compares the file with the copy that the agent last ran. If that was a refused layout, its packets that no child has now are refused by `--check` and dropped by the firewall, through any number of restarts. Deleting the copy gives them up.
+
+**What lost.** Guarding every subnet that goes from a file, which breaks the manual's way to take a child out. Guarding each source of one tunnel against each destination of another, which needs no copy but drops traffic that was never a tunnel's.
 
 **Test.** `bugs/cases/k1744_printed_subnets_leave_traffic_unguarded.py`.

@@ -7,12 +7,10 @@
 **Cause.** The kernel cannot see a peer's key, and learns that the agent has gone only by a timeout. A shorter one would drop handshakes whenever a busy machine held the agent up.
 
 **Fix.** `--check` reads WireGuard's own file. It [refuses](../decisions/unsafe-tunnel-layouts.md) `SaveConfig`, and a peer whose `PresharedKey` does not begin as its `PublicKey` does. So two files that pass share no key.
-An agent bars a tunnel whose file has `SaveConfig` or no key, checked or not.
+An agent bars a tunnel whose file has `SaveConfig` or no key, checked or not. Each message between the agents names its file's key by a digest, so they bar the same key at both ends too. An agent keeps what it heard across restarts. Release 0.4.0's agent ignores that field, and sends none.
 
-**Limits.** Root at both ends stays trusted: he can give both one key, by `wg set` or by files that `--check` refuses. An agent only logs a key of the wrong form, or a file that it cannot find, since barring those would stop every tunnel that follows release 0.4.0's manual.
+What root does outside those files is [K2120](K2120.md).
 
 **Cost.** Each such file needs a new key once, and one that is elsewhere must be named.
-
-**Not built.** Queue each handshake to the agent, which passes it once it has looked at the keys. The test machine's kernel has no `queue`. A table with `flags owner` would end with the agent, but no other program may write to one, as loading a saved ruleset does.
 
 **Test.** `bugs/cases/k490_reloaded_file_passes_traffic.py`, and the one in `crates/tunnel/src/devices/wireguard_file.rs`.

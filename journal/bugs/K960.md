@@ -9,7 +9,7 @@
 **Fix.** The agent gives each child a `reqid` from 2^31 up, and the firewall treats what the kernel gives to any other session as in clear, both ways. It also passes a `reqid` that the file sets, or that a session from before has.
 ESP in user space has no `reqid`. There `--check` [refuses](../decisions/unsafe-tunnel-layouts.md) a strongSwan that has another connection for a tunnel's subnets, and an agent bars the tunnel for as long. A wider tunnel is refused as in [K1282](K1282.md).
 
-**Limits.** The firewall leaves out a steered child, so only the agent's looks guard one. With ESP in user space, a connection that is both loaded and started between two looks carries the traffic until the next.
+A connection that is both loaded and started between two looks, with ESP in user space or beside a steered child, is [K2120](K2120.md).
 
 **Cost.** The kernel needs nftables' `ipsec` match. Another session that is steered to a tunnel's subnets must have them in `except`.
 

@@ -15,7 +15,7 @@
 | Bar the contested packets, and have the package check before it restarts the agent | Chosen. The drop depends on the layout alone, so it is in the kernel before a peer goes or a session starts. Other traffic goes on. One function judges for `--check` and for the agent. Without the package, the upgrade's `--check` is the only warning. |
 
 The agent bars only what it knows to be unsafe. A WireGuard file whose key has the wrong form, or that it cannot find, is only logged: barring those would stop every tunnel that follows release 0.4.0's manual.
-Comparing the two files' keys between the agents would close that case for files that both can read. It needs a new message, and was not built.
+So the agents also compare their files' keys, and bar a tunnel whose ends have the same one. That stops no tunnel that follows that manual.
 
 ## Wrong guesses
 
@@ -23,6 +23,6 @@ Comparing the two files' keys between the agents would close that case for files
 - **That the stand-in peer could go.** It also holds a list of allowed IPs that is too long for one call, so that a crash cannot lose it ([S745](../bugs/S745.md)).
 - **That each end can cut by its own `remote_ts`.** Where two tunnels nest at both ends, as in [S1301](../bugs/S1301.md), each end would give the common packets to a different tunnel, and then neither has them. So both work out the same cuts. Deciding that for each two tunnels was not enough ([S1745](../bugs/S1745.md)).
 - **That a disjoint file is enough.** The wider session from the file before lives on until the next key. The agent now ends it.
-- **That the agents must compare their files' keys.** A key that begins as the peer's public key does cannot pass the check at both ends, so no message is needed. That leaves it 220 secret bits.
+- **That `--check` alone could keep the files' keys apart.** A key that begins as the peer's public key does cannot pass it at both ends, and keeps 220 secret bits. But nobody need run it.
 
 Tunnels with the same far subnet are not refused, since each names the destination as closely.

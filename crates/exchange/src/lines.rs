@@ -212,7 +212,7 @@ async fn converse(
             } else if message.says == Says::Ask {
                 let says =
                     Says::Refused("it waits for no call from this peer about a tunnel of this name".into());
-                let _ = outbox.try_send(Message { says, ..message });
+                let _ = outbox.try_send(Message { says, file_key: None, ..message });
             }
         }
     };

@@ -11,8 +11,8 @@ use keybraid_https::listen;
 use keybraid_tls::{Credentials, Identity, Role, Trust, application_client, peer_server, read_pem};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -27,6 +27,7 @@ use crate::devices::ipsec::{Children, Handshakes, Ipsec};
 use crate::devices::rules::Verdict;
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device};
+use crate::file_keys::{Comparison, FileKeys};
 use crate::last_good;
 use crate::layout::Layout;
 use crate::lines::{self, Delivery, Inboxes, QUEUE};
@@ -55,11 +56,13 @@ struct Shared {
     client: Client,
     records: Records,
     metrics: Metrics,
+    file_keys: Comparison,
 }
 
 impl Agent {
     /// Reads the certificates, and changes nothing.
     pub fn new(config: Config) -> Result<Self> {
+        let config = last_good::with_left_out(config)?;
         let own = Credentials::load(&config.cert, &config.key)?;
         ensure!(own.identity.role == Role::Application, "`cert` is for {}, not an application", own.identity);
         let client = Client::new(&config.url, &own, &Trust::load([&config.ca])?).context("`url`")?;
@@ -80,10 +83,10 @@ impl Agent {
 
     /// Why the tunnels cannot be made safe as they are laid out, and what to use instead.
     pub async fn refusals(&self) -> Result<Vec<String>> {
-        let mut all = Vec::new();
+        let mut all = last_good::refusals(&self.config)?;
         for mut check in Check::of_each_device(&self.config)? {
             check.look().await?;
-            all.extend(check.verdict().refusals);
+            all.extend(check.verdict(&FileKeys::new()).refusals);
         }
         Ok(all)
     }
@@ -92,6 +95,7 @@ impl Agent {
     /// does without the certificate, and goes by the last good file before it reports a bad one.
     pub async fn guard(file: &Path) -> Result<()> {
         let raise = async |config: Config| {
+            let config = last_good::with_left_out(config)?;
             let own = read_pem(&config.cert).and_then(|pem| Identity::from_pem(&pem)).ok();
             Firewall::new(&config, own.as_ref().map(|own| &*own.name), false)?
                 .raise(|_| Keys::default())
@@ -116,6 +120,7 @@ impl Agent {
             client,
             records: Records::open(&config.state)?,
             metrics: Metrics::new()?,
+            file_keys: Comparison::open(&config.state),
         });
         let (listener, monitor) =
             (config.listen.map(listen).transpose()?, config.monitor_listen.map(listen).transpose()?);
@@ -144,8 +149,10 @@ impl Agent {
         // The new table must go on dropping what is barred.
         config.tunnels.iter().for_each(|tunnel| shared.metrics.set_barred(&tunnel.name, false));
         let checks = Check::of_each_device(&config)?.into_iter();
-        let first_looks =
-            checks.map(|check| Watch { check, last: Verdict::default(), shared: shared.clone() }.look());
+        let first_looks = checks.map(|check| {
+            let others_keys = shared.file_keys.others();
+            Watch { check, others_keys, last: Verdict::default(), shared: shared.clone() }.look()
+        });
         for watch in JoinSet::from_iter(first_looks).join_all().await {
             tasks.spawn(watch.run());
         }
@@ -154,6 +161,7 @@ impl Agent {
         if let Err(cause) = last_good::keep(&config) {
             warn!("{cause:#}");
         }
+        last_good::refusals(&config)?.iter().for_each(|why| warn!("`--check` refuses this: {why}"));
         for (place, keys) in shared.records.wireguard_keys()? {
             if config.tunnels.iter().all(|tunnel| tunnel.wireguard_peer().as_ref() != Some(&place)) {
                 let [name, peer] = place;
@@ -232,6 +240,7 @@ impl Agent {
 /// Keeps what `--check` would refuse of one device barred.
 struct Watch {
     check: Check,
+    others_keys: watch::Receiver<FileKeys>,
     last: Verdict,
     shared: Arc<Shared>,
 }
@@ -239,7 +248,9 @@ struct Watch {
 impl Watch {
     async fn run(mut self) {
         loop {
-            sleep(CHECK_EVERY).await;
+            if timeout(CHECK_EVERY, self.others_keys.changed()).await.is_ok() {
+                self.shared.file_keys.save();
+            }
             self = self.look().await;
         }
     }
@@ -247,7 +258,9 @@ impl Watch {
     async fn look(mut self) -> Self {
         // Its tunnels report a device that does not answer.
         let _ = self.check.look().await;
-        let (verdict, Shared { firewall, metrics, .. }) = (self.check.verdict(), &*self.shared);
+        let verdict = self.check.verdict(&self.others_keys.borrow());
+        let Shared { firewall, metrics, file_keys, .. } = &*self.shared;
+        file_keys.note_own(&verdict.file_keys);
         if let Err(cause) =
             firewall.bar(&self.check.gate, verdict.barred.values().flatten().cloned().collect()).await
         {
@@ -333,6 +346,7 @@ impl Keeper {
                 Step::Wait(time) => tokio::select! {
                     Some((message, peer, way_back)) = inbox.recv() => {
                         end.spell_peer(&peer);
+                        self.shared.file_keys.note_others(&self.name, message.file_key);
                         line = Some(way_back);
                         end.receive(clock::now(), message)
                     }
@@ -345,7 +359,7 @@ impl Keeper {
                 },
             };
             if let Some((line, message)) = line.as_ref().zip(message) {
-                let _ = line.try_send(message);
+                let _ = line.try_send(Message { file_key: self.shared.file_keys.own(&self.name), ..message });
             }
         }
     }

@@ -11,6 +11,7 @@ use crate::devices::rules::{Gate, Rules, Verdict};
 use crate::devices::selectors::Selectors;
 use crate::devices::wireguard::{self, Peer};
 use crate::devices::{ipsec, wireguard_setup};
+use crate::file_keys::FileKeys;
 use crate::layout::Layout;
 
 /// The guarded tunnels of one device, and what that last showed.
@@ -75,7 +76,7 @@ impl Check {
         Ok(())
     }
 
-    pub fn verdict(&self) -> Verdict {
+    pub fn verdict(&self, others_keys: &FileKeys) -> Verdict {
         let mut verdict = self.of_layout.clone();
         match &self.device {
             Device::Ipsec { tunnels, foreign, .. } => {
@@ -85,7 +86,9 @@ impl Check {
                     }
                 }
             }
-            Device::WireGuard { tunnels, live } => wireguard_setup::judge(tunnels, live, &mut verdict),
+            Device::WireGuard { tunnels, live } => {
+                wireguard_setup::judge(tunnels, live, others_keys, &mut verdict)
+            }
         }
         verdict
     }

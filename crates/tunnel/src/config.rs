@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hyper::http::uri::Uri;
 use serde::Deserialize;
 
-use crate::devices::rules::Rules;
+use crate::devices::rules::{Flow, Rules};
 use crate::devices::{ipsec, wireguard};
 use crate::lines::Address;
 use crate::protocol::{Millis, SECOND};
@@ -60,11 +60,18 @@ pub struct Tunnel {
     max_age_s: Option<u32>,
     pub wireguard: Option<wireguard::Settings>,
     pub ipsec: Option<ipsec::Settings>,
+    /// What it had in a layout that was refused, and no child has since that was rewritten.
+    #[serde(skip)]
+    pub(crate) left_out: Vec<Flow>,
 }
 
 impl Tunnel {
     pub(crate) fn wireguard_peer(&self) -> Option<WireGuardPeer> {
         self.wireguard.as_ref().map(|it| [it.interface.clone(), it.peer.clone()])
+    }
+
+    pub(crate) fn is_guarded_ipsec(&self) -> bool {
+        self.ipsec.is_some() && self.firewall != Some(false)
     }
 
     pub(crate) fn firewall_rules(&self) -> Result<Option<Rules>> {

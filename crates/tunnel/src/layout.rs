@@ -171,6 +171,23 @@ impl Layout {
             && ipsec().any(|lane| lane.tunnel != tunnel && live.meets(&lane.flow))
     }
 
+    /// The packets of each IPsec child that meets another tunnel's, if the layout is refused.
+    pub fn to_rewrite(&self) -> Vec<(String, Flow)> {
+        let ipsec = Vec::from_iter(self.lanes.iter().filter(|it| it.gate == Gate::Ipsec).cloned());
+        let is_refused = contested(&ipsec).next().is_some();
+        let meeting = ipsec.iter().filter(|lane| is_refused && ipsec.iter().any(|other| lane.meets(other)));
+        meeting.map(|lane| (lane.tunnel.clone(), lane.flow.clone())).collect()
+    }
+
+    /// Those of an IPsec child's packets that no tunnel guards.
+    pub fn unguarded(&self, flow: &Flow) -> Vec<Flow> {
+        let guarded = self.lanes.iter().map(|lane| match lane.gate {
+            Gate::Ipsec => lane.flow.clone(),
+            Gate::WireGuard(_) => Flow { far: less(&lane.flow.far, &lane.except), ..flow.clone() },
+        });
+        left_out(flow, &Vec::from_iter(guarded))
+    }
+
     pub fn verdict(&self, gate: &Gate) -> Verdict {
         let lanes = Vec::from_iter(self.lanes.iter().filter(|it| it.gate == *gate).cloned());
         let mut verdict = Verdict::default();

@@ -7,6 +7,7 @@ mod agent;
 mod check;
 pub mod config;
 pub mod devices;
+mod file_keys;
 mod last_good;
 mod layout;
 mod metrics;

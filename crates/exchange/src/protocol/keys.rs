@@ -34,6 +34,10 @@ impl PartialEq for Proof {
 pub struct Mark(#[serde(with = "hex")] [u8; 8]);
 
 impl Mark {
+    pub fn of(secret: &[u8]) -> Self {
+        Self(*derive(secret, &[b"mark"]).first_chunk().expect("a digest is longer"))
+    }
+
     pub fn to_bytes(self) -> [u8; 8] {
         self.0
     }
@@ -67,7 +71,7 @@ impl Key {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark(*derive(&self.0, &[b"mark"]).first_chunk().expect("a digest is longer"))
+        Mark::of(&self.0)
     }
 }
 

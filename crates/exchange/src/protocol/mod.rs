@@ -56,6 +56,9 @@ pub struct Message {
     /// The master's random value. An answer repeats it.
     pub round: Nonce,
     pub says: Says,
+    /// The key that the sender's device would take from its own file. The two ends' must differ.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_key: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,6 +224,6 @@ impl End {
 
 impl Terms {
     fn message(&self, round: Nonce, says: Says) -> Message {
-        Message { tunnel: self.name.clone(), round, says }
+        Message { tunnel: self.name.clone(), round, says, file_key: None }
     }
 }

@@ -101,7 +101,9 @@ impl Firewall {
     pub fn new(config: &Config, name: Option<&str>, is_agent: bool) -> Result<Self> {
         let mut tunnels = BTreeMap::new();
         for tunnel in &config.tunnels {
-            tunnels.extend(tunnel.firewall_rules()?.map(|rules| (tunnel.name.clone(), rules)));
+            let Some(mut rules) = tunnel.firewall_rules()? else { continue };
+            rules.flows.extend(tunnel.left_out.iter().cloned());
+            tunnels.insert(tunnel.name.clone(), rules);
         }
         let guarded =
             tunnels.values().map(|it| (&it.gate, Vec::from_iter(it.flows.iter().map(|flow| &flow.far))));

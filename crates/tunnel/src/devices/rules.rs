@@ -6,6 +6,8 @@ use std::net::IpAddr;
 use anyhow::{Context, Result};
 use ipnet::IpNet;
 
+use crate::file_keys::FileKeys;
+
 /// An agent gives each child a `reqid` from here up. strongSwan counts its own from 1.
 pub(super) const FIRST_REQID: u32 = 1 << 31;
 
@@ -30,7 +32,7 @@ impl Rules {
 }
 
 /// An IPsec child's traffic, or a WireGuard peer's.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Flow {
     /// WireGuard has none.
     pub child: String,
@@ -64,6 +66,8 @@ pub(crate) struct Verdict {
     pub refusals: Vec<String>,
     /// The packets that could go under another key, by the tunnel that they are meant for.
     pub barred: BTreeMap<String, BTreeSet<Flow>>,
+    /// For the other ends to compare with theirs.
+    pub file_keys: FileKeys,
 }
 
 impl Verdict {

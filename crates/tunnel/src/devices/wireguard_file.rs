@@ -6,6 +6,7 @@ use ipnet::IpNet;
 use zeroize::Zeroizing;
 
 use super::rules::subnet;
+use crate::protocol::Mark;
 
 #[derive(Default)]
 pub struct File {
@@ -24,7 +25,7 @@ pub(super) struct FilePeer {
 /// Why loading a file at both ends could pass traffic for a peer.
 pub(super) struct Flaw {
     pub advice: String,
-    /// The file keeps no key of this end's own. Otherwise it is harmless unless the other end's has the same one.
+    /// The file keeps no key of this end's own, or the other end's is known to have the same one.
     pub is_certain: bool,
 }
 
@@ -37,11 +38,11 @@ impl File {
         for (number, line) in (1..).zip(text.lines()) {
             let line = line.split('#').next().unwrap_or_default().trim();
             if line.starts_with('[') {
-                is_in_peer = ["[peer]", "[wireguardpeer]"].iter().any(|it| line.eq_ignore_ascii_case(it));
+                is_in_peer = ["[peer]", "[wireguardpeer]"].contains(&&*word(line));
                 file.peers.extend(is_in_peer.then(FilePeer::default));
             }
             let Some((name, value)) = line.split_once('=') else { continue };
-            let (name, value) = (name.trim().to_ascii_lowercase(), value.trim());
+            let (name, value) = (word(name), value.trim());
             match (&*name, file.peers.last_mut().filter(|_| is_in_peer)) {
                 ("saveconfig", None) => file.saves_itself = value.eq_ignore_ascii_case("true"),
                 ("publickey", Some(peer)) => peer.public_key = value.into(),
@@ -58,10 +59,19 @@ impl File {
         Ok(file)
     }
 
+    fn keys<'a>(&'a self, public_key: &'a str) -> impl Iterator<Item = &'a str> {
+        self.peers.iter().filter(move |it| it.public_key == public_key).map(|it| it.preshared_key.as_str())
+    }
+
+    /// Of the key that loading it leaves the peer with.
+    pub(super) fn mark(&self, public_key: &str) -> Option<Mark> {
+        self.keys(public_key).last().map(|key| Mark::of(key.as_bytes()))
+    }
+
     /// A key that begins as the peer's public key does cannot be the one that the other end's file must have.
-    pub(super) fn flaw(&self, public_key: &str) -> Option<Flaw> {
+    pub(super) fn flaw(&self, public_key: &str, others_key: Option<Mark>) -> Option<Flaw> {
         let tag = public_key.get(..TAG_LETTERS)?;
-        let keys = || self.peers.iter().filter(|it| it.public_key == public_key).map(|it| &it.preshared_key);
+        let keys = || self.keys(public_key);
         if self.saves_itself {
             let advice = "remove `SaveConfig`, which would save a key that both ends have".into();
             return Some(Flaw { advice, is_certain: true });
@@ -72,9 +82,15 @@ impl File {
                  files share none. Make one with: wg genpsk | sed 's|^.\\{{{TAG_LETTERS}\\}}|{tag}|'"
             ),
             // WireGuard takes all zeros for none.
-            is_certain: keys().any(|key| key.trim_matches(['A', '=']).is_empty()),
+            is_certain: keys().any(|key| key.trim_matches(['A', '=']).is_empty())
+                || others_key == self.mark(public_key),
         })
     }
+}
+
+/// `wg` ignores case and spaces in a name.
+fn word(text: &str) -> String {
+    String::from_iter(text.split_whitespace()).to_ascii_lowercase()
 }
 
 #[cfg(test)]
@@ -92,12 +108,13 @@ mod tests {
             (format!("[WireGuardPeer]\nPublicKey={EAST}\n{own}\n[Peer]\nPublicKey = another"), false),
             (String::new(), false),
             (format!("[Peer]\nPublicKey = {EAST}"), true),
+            (format!("[ Peer ]\nPublic Key = {EAST}"), true),
             (format!("[Peer]\nPublicKey = {EAST}\n#{own}"), true),
             (format!("[Peer]\nPublicKey = {EAST}\n{}", own.replace("Ecm", "Any")), true),
             (format!("[Peer]\nPublicKey = {EAST}\n[Peer]\n{own}"), true),
             (format!("[Interface]\nSaveConfig = true\n[Peer]\nPublicKey = {EAST}\n{own}"), true),
         ] {
-            assert_eq!(File::parse(&text).unwrap().flaw(EAST).is_some(), is_refused, "{text}");
+            assert_eq!(File::parse(&text).unwrap().flaw(EAST, None).is_some(), is_refused, "{text}");
         }
     }
 }

@@ -10,10 +10,12 @@ use super::allowed_ips::AllowedIps;
 use super::rules::{Flow, Rules, Verdict, listed, without};
 use super::wireguard::{Peer, Settings, stand_in_for};
 use super::wireguard_file::{File, Flaw};
+use crate::file_keys::FileKeys;
 
 pub(crate) fn judge(
     tunnels: &[(String, Settings, Rules)],
     live: &HashMap<String, Peer>,
+    others_keys: &FileKeys,
     verdict: &mut Verdict,
 ) {
     // A stand-in has its peer's allowed IPs during a rekey.
@@ -38,7 +40,9 @@ pub(crate) fn judge(
                 let far = rules.far().filter(outer).flat_map(|far| without(far, &rules.except));
                 Some(Flow { far: far.collect(), ..Flow::default() })
             };
-            match file.as_ref().map(|file| file.flaw(peer)) {
+            let own_key = file.as_ref().ok().and_then(|file| file.mark(peer));
+            verdict.file_keys.extend(own_key.map(|mark| (name.clone(), mark)));
+            match file.as_ref().map(|file| file.flaw(peer, others_keys.get(name).copied())) {
                 Ok(None) => {}
                 Ok(Some(Flaw { advice, is_certain })) => {
                     let barred = guarded_within(&|_| true).filter(|_| is_certain);
