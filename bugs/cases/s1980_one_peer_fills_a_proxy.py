@@ -17,7 +17,7 @@ def start_proxy(net: Net, app: str, node: str, entries: str) -> None:
     net.spawn(app, *limit, KEYBRAID, "proxy", "--config", file)
 
 
-@bug("S1980", "open", "Carol's first connection was refused", seconds=20, programs=["prlimit"])
+@bug("S1980", "fixed", seconds=20, programs=["prlimit"])
 def with_idle_connections(control: bool) -> Faults:
     """In the control Alice opens only one."""
     with up(diamond(west=list(ACCEPTS))) as net, ExitStack() as sockets:

@@ -1,13 +1,15 @@
 # S1980: one peer can take all of a proxy's connections
 
-**Known issue.** A proxy's peers and its own `accept` addresses share one limit on connections. One that fills it, even with idle connections, shuts the others out until it closes some. Give a peer that may do so a proxy of its own.
-
 **Found by** a model reviewing the proxy. Its author had suspected it.
 
-**How it shows.** With 256 open files, Bob's proxy has room for 52 connections. Alice holds 52, and Carol's first is refused. Keys and open connections go on, and no byte is lost. The peer must be listed in an `[[inbound]]` and have the pair's key.
+**How it showed.** With 256 open files, Bob's proxy had room for 52 connections. Alice held 52, and Carol's first was refused. Keys and open connections went on, and no byte was lost.
 
-**Cause.** `Room::run` in `crates/proxy/src/room.rs` keeps one count for the process.
+**Cause.** `Room` in `crates/proxy/src/room.rs` kept one count for the process.
 
-**Fix to try.** Count by pair, and set an equal part of half the room aside for each.
+**The same mistake elsewhere.** The lines on which proxies agree on keys were not counted at all, so one peer could fill the files with those.
 
-**Test.** `bugs/cases/s1980_one_peer_fills_a_proxy.py`.
+**Fix.** Half of the room is set aside for the pairs in equal parts, and the rest goes to whoever asks. A peer with over 128 lines loses its oldest.
+
+**Cost.** Among many pairs, one can have only a little over half of the room.
+
+**Tests.** `bugs/cases/s1980_one_peer_fills_a_proxy.py`, those in `room.rs`, and `a_peer_that_opens_line_after_line_loses_its_oldest`.

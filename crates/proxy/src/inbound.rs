@@ -1,6 +1,6 @@
 //! The called end. It is the slave of each of its pairs, and connects only to the targets in its own file.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use keybraid_exchange::protocol::{Millis, SECOND};
 use keybraid_tls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
+use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
@@ -27,6 +28,8 @@ use crate::{KEYS_PROTOCOL, STREAM_PROTOCOL, wire};
 const OPENING: Duration = Duration::from_secs(10);
 /// Of one peer. Each proxy that runs under its identity has one.
 const MAX_SESSIONS: usize = 64;
+/// Each session has a line, and one that has died lingers. They take no seat in the room, so they need a limit too.
+const MAX_LINES: usize = 2 * MAX_SESSIONS;
 /// A session that is silent for this long, and has no connection, is most likely of a proxy that has ended.
 const SILENCE: Millis = 30 * SECOND;
 
@@ -56,6 +59,8 @@ struct Peer {
     /// Dropping the sender resets the service's connections.
     services: HashMap<String, (Address, watch::Sender<()>)>,
     sessions: HashMap<SessionId, Session>,
+    /// The oldest first.
+    lines: VecDeque<AbortHandle>,
 }
 
 struct Session {
@@ -89,6 +94,7 @@ impl Inbound {
                 counts: Counts::new(&name, state.account.name(), ""),
                 services: HashMap::new(),
                 sessions: HashMap::new(),
+                lines: VecDeque::new(),
             });
             let mut services = std::mem::take(&mut peer.services);
             for (service, target) in targets {
@@ -125,22 +131,31 @@ impl Inbound {
             return debug!("refused {address}: no [[inbound]] has the peer {name:?}");
         };
         match caller.stream.get_ref().1.alpn_protocol() {
-            Some(KEYS_PROTOCOL) => drop(tokio::spawn(async move {
-                let inbox_of = |session: &str| {
-                    let session = SessionId::from_name(session)?;
-                    self.with_peer(&name, |peer| peer.inbox(&name, session))
-                };
-                tokio::select! {
-                    biased;
-                    _ = changes.changed() => {}
-                    () = lines::listen_to(caller, inbox_of) => {}
-                }
-            })),
+            Some(KEYS_PROTOCOL) => {
+                let (inbound, own_name) = (self.clone(), name.clone());
+                let line = tokio::spawn(async move {
+                    let inbox_of = |session: &str| {
+                        let session = SessionId::from_name(session)?;
+                        inbound.with_peer(&own_name, |peer| peer.inbox(&own_name, session))
+                    };
+                    tokio::select! {
+                        biased;
+                        _ = changes.changed() => {}
+                        () = lines::listen_to(caller, inbox_of) => {}
+                    }
+                });
+                let pushed_out = self.with_peer(&name, |Peer { lines, .. }| {
+                    lines.retain(|line| !line.is_finished());
+                    lines.push_back(line.abort_handle());
+                    if lines.len() > MAX_LINES { lines.pop_front() } else { None }
+                });
+                pushed_out.inspect(|oldest| oldest.abort());
+            }
             Some(STREAM_PROTOCOL) => {
                 let ((socket, tls), room, own_counts) =
                     (caller.stream.into_inner(), self.room.clone(), counts.clone());
                 let work = async move |socket| self.serve(socket, tls.into(), &name, &own_counts).await;
-                if let Err(cause) = room.run(socket, work) {
+                if let Err(cause) = room.run(&counts, socket, work) {
                     counts.refusals.add(1);
                     warn!("{counts}: refused a connection: {cause}");
                 }

@@ -26,10 +26,13 @@ impl Count {
     }
 }
 
+/// A pair's master and slave, and at a caller its peer's address.
+pub type Labels = Arc<[String; 3]>;
+
 /// Of one pair, through all its sessions.
 #[derive(Default)]
 pub struct Counts {
-    labels: [String; 3],
+    pub labels: Labels,
     rings: Mutex<Vec<Weak<Ring>>>,
     pub rekeys: Count,
     pub pauses: Count,
@@ -54,7 +57,7 @@ impl Drop for Open<'_> {
 impl Counts {
     /// Only a caller has an `address` for its peer.
     pub fn new(master: &str, slave: &str, address: &str) -> Arc<Self> {
-        Arc::new(Self { labels: [master, slave, address].map(Into::into), ..Self::default() })
+        Arc::new(Self { labels: Arc::new([master, slave, address].map(Into::into)), ..Self::default() })
     }
 
     pub fn watch(&self, ring: &Arc<Ring>) {
@@ -97,12 +100,12 @@ impl Metrics {
         let registry = Registry::new_custom(Some("keybraid_proxy".into()), None)?;
         let gauge = |name: &str, help: &str, value: &dyn Fn(&Counts) -> f64| {
             let all = GaugeVec::new(Opts::new(name, help), LABELS)?;
-            self.pairs.iter().for_each(|pair| all.with_label_values(&pair.labels).set(value(pair)));
+            self.pairs.iter().for_each(|pair| all.with_label_values(&*pair.labels).set(value(pair)));
             registry.register(Box::new(all))
         };
         let counter = |name: &str, help: &str, count: fn(&Counts) -> &Count| {
             let all = IntCounterVec::new(Opts::new(name, help), LABELS)?;
-            self.pairs.iter().for_each(|pair| all.with_label_values(&pair.labels).inc_by(count(pair).get()));
+            self.pairs.iter().for_each(|pair| all.with_label_values(&*pair.labels).inc_by(count(pair).get()));
             registry.register(Box::new(all))
         };
         let seconds = |time: Millis| time as f64 / SECOND as f64;

@@ -163,7 +163,7 @@ pub async fn accept(listener: TcpListener, routes: watch::Receiver<Route>, room:
                 () = serve(Application(socket), &pair, &service) => {}
             }
         };
-        if let Err(cause) = Application::new(socket).and_then(|it| room.run(it.0, work)) {
+        if let Err(cause) = Application::new(socket).and_then(|it| room.run(&counts, it.0, work)) {
             counts.refusals.add(1);
             warn!("{counts}: refused a connection: {cause}");
         }

@@ -124,7 +124,7 @@ impl Proxy {
         let new = wanted.iter().filter(|place| !self.listeners.contains_key(place));
         let bound = new.map(|&place| Ok((place, listen(place.1)?))).collect::<Result<Vec<_>>>()?;
 
-        self.room.set_limit(limit);
+        self.room.set_limit(limit, pair_count);
         self.listeners.retain(|place, _| wanted.contains(place));
         self.set_pairs(pairs);
         self.set_routes(routes);

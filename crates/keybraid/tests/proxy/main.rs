@@ -235,3 +235,30 @@ async fn a_reload_ends_only_the_connections_that_it_forbids() {
         assert_eq!(until_reset(socket).await, b"");
     }
 }
+
+/// S1980
+#[tokio::test]
+async fn a_peer_that_opens_line_after_line_loses_its_oldest() {
+    let rig = Rig::new(LISTEN);
+    let mut ends = rig.open().await;
+    let mut tls =
+        keybraid_tls::application_client(&rig.identity("alice"), &rig.ca.trust().unwrap(), "bob").unwrap();
+    std::sync::Arc::make_mut(&mut tls).alpn_protocols = vec![keybraid_proxy::KEYS_PROTOCOL.into()];
+    let (connector, bob, mut lines) =
+        (tokio_rustls::TlsConnector::from(tls), rig.at(LISTEN).ip(), Vec::new());
+    for _ in 0..140 {
+        lines.push(connector.connect(bob.into(), rig.connect(LISTEN).await).await.unwrap());
+    }
+    // A line that is not silent has no other end.
+    let probe = format!("{{\"tunnel\":\"none\",\"round\":\"{}\",\"says\":\"probe\"}}\n", "0".repeat(32));
+    until(async || {
+        let mut open = 0;
+        for line in &mut lines {
+            open += usize::from(line.write_all(probe.as_bytes()).await.and(line.flush().await).is_ok());
+        }
+        (open <= 128).then_some(())
+    })
+    .await;
+    rig.rekeys(1).await;
+    both_ways(&mut ends).await;
+}
