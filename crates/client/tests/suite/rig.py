@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -135,6 +136,36 @@ class Relay:
                 sink.sendall(piece)
         with suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+
+class SlowMachine:
+    """Has a node's certificate, notes when it is asked for a status, and rejects each request after `delay` seconds."""
+
+    def __init__(self, bundle: Path, delay: float) -> None:
+        self.delay, self.asked = delay, list[float]()
+        self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.tls.load_cert_chain(bundle / "node.pem", bundle / "node.key")
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.url = f"https://127.0.0.1:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=self.answer, args=self.listener.accept()[:1], daemon=True).start()
+
+    def answer(self, raw: socket.socket) -> None:
+        with suppress(OSError), self.tls.wrap_socket(raw, server_side=True) as link, link.makefile("rb") as lines:
+            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            for line in lines:
+                self.asked += [time.monotonic()] * (b"/status" in line)
+                if line == b"\r\n":
+                    time.sleep(self.delay)
+                    link.sendall(b'HTTP/1.1 400 No\r\nContent-Length: 16\r\n\r\n{"message":"no"}')
 
     def close(self) -> None:
         self.listener.shutdown(socket.SHUT_RDWR)

@@ -20,7 +20,7 @@ from pathlib import Path
 from threading import Event
 from typing import TypeVar
 
-from rig import KINDS, PATIENCE, Driver, OnANetwork, ids, java, until
+from rig import KINDS, PATIENCE, Driver, OnANetwork, SlowMachine, ids, java, until
 
 Case = TypeVar("Case", bound=OnANetwork)
 SELF_SIGNED = "req -x509 -nodes -subj /CN=alice -newkey"
@@ -122,6 +122,25 @@ class Calls(OnANetwork):
         self.assertEqual(self.open(kind, "alice", cert=both, key=both).ask("status bob"), "status bob 256")
         for key in (self.dir / "missing.key", self.cluster["apps"]["bob"]["key"], own["cert"]):
             self.assertEqual(self.open(kind, "alice", key=key).greeting, "bad-credentials")
+
+    def test_needless_second_tries_have_a_budget(self) -> None:
+        def second_tries(kind: str) -> tuple[int, int]:
+            """All of them, and those that came sooner than a client with no budget left would make one."""
+            usual, other = (SlowMachine(self.dir / "net/nodes/west", delay) for delay in (0.1, PATIENCE))
+            for machine in usual, other:
+                self.addCleanup(machine.close)
+            alice, early = self.open(kind, "alice", f"{usual.url},{other.url}"), 0
+            for _ in range(6):
+                began = time.monotonic()
+                self.assertEqual(alice.ask("status bob"), "rejected 400")
+                early += any(0 < asked - began < 0.2 for asked in other.asked)
+                # A client is patient anyway for 2 s after a slow answer.
+                time.sleep(2.1)
+            return len(other.asked), early
+
+        with ThreadPoolExecutor(len(KINDS)) as pool:
+            for kind, (made, early) in zip(KINDS, pool.map(second_tries, KINDS), strict=True):
+                self.assertLessEqual(early, 2, f"{kind} made {made} second tries")
 
     def test_java_reads_pkcs12_and_every_kind_of_key_and_its_parsers_bear_damage(self) -> None:
         own = self.cluster["apps"]["alice"]
