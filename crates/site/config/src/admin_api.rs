@@ -62,6 +62,8 @@ pub const LEAVE_PATH: &str = "/admin/v1/leave";
 pub const LEAVING_LASTS: Duration = Duration::from_secs(10);
 /// `POST` a machine's name: whether this one has just heard from it, or can reach it.
 pub const HEARS_PATH: &str = "/admin/v1/hears";
+/// `POST` a machine's name: the ID of the edition that it has in force, or `null` unless it says so on an open connection.
+pub const IN_FORCE_PATH: &str = "/admin/v1/in-force";
 /// `POST` a master and a slave: their [`Whereabouts`]. An auditor may call it.
 pub const WHEREABOUTS_PATH: &str = "/admin/v1/whereabouts";
 /// `GET`: [`Holdings`].
