@@ -62,9 +62,7 @@ def put_key_in_a_token(net: Net, name: str) -> dict[str, str]:
 
 @bug(
     "A1960",
-    "open",
-    "master still gets keys",
-    "slave still collects",
+    "fixed",
     seconds=40,
     programs=["cc", "softhsm2-util"],
 )

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{join_all, ready, try_join_all};
 use futures_util::{StreamExt, stream};
-use keybraid_config::admin_api::{HEARS_PATH, StatusReport};
+use keybraid_config::Edition;
+use keybraid_config::admin_api::{HEARS_PATH, IN_FORCE_PATH, StatusReport};
 use keybraid_core::{MachineId, NodeId, Role};
-use keybraid_etsi::Request;
+use keybraid_etsi::{ApiError, Request};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::departures::ever_linked_to;
@@ -16,6 +17,8 @@ use crate::{NODES_AT_ONCE, Operator};
 
 /// The others have missed a machine that has just died by then.
 const NOTICED_WITHIN: Duration = Duration::from_secs(4);
+/// A machine that another hears has usually taken a small edition from it by then.
+const SPREADS_WITHIN: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 impl Operator {
@@ -27,6 +30,49 @@ impl Operator {
             checked.with_context(|| format!("{:?} has not stopped", self.map.machine_name(machine)))
         };
         try_join_all(silent.iter().map(check)).await.map(drop)
+    }
+
+    /// Adds to the failure to send a machine this edition what the machines beside it know. It is still a failure: the
+    /// word is second-hand, and says nothing of the machine's own files.
+    pub(crate) async fn with_word_of(
+        &self,
+        machine: MachineId,
+        edition: &Edition,
+        cause: anyhow::Error,
+    ) -> anyhow::Error {
+        if cause.is::<ApiError>() {
+            return cause;
+        }
+        let name = serde_json::to_vec(&self.map.machine_name(machine)).expect("a name is plain data");
+        let (request, mut last) = (Request::post(IN_FORCE_PATH, name), None);
+        let ask = async |other| {
+            let id = self.call_machine(other, &request).await.ok()?.json::<Option<String>>().ok()??;
+            Some((id == edition.id(), self.map.machine_name(other)))
+        };
+        let nodes = ever_linked_to(&self.map, machine.node).chain([machine.node]);
+        let near = Vec::from_iter(nodes.flat_map(|it| self.machines_of(it)).filter(|it| *it != machine));
+        let watch = async {
+            while let Some(word) = stream::iter(near.clone())
+                .map(ask)
+                .buffer_unordered(NODES_AT_ONCE)
+                .filter_map(ready)
+                .next()
+                .await
+                && !last.insert(word).0
+            {
+                sleep(ASK_EVERY).await;
+            }
+        };
+        let _ = timeout(SPREADS_WITHIN, watch).await;
+        match last {
+            Some((true, by)) => {
+                anyhow!("{cause:#}. But {by:?} hears it, and says that it has this edition in force")
+            }
+            Some((false, by)) => anyhow!(
+                "{cause:#}. {by:?} hears it, and says that it does not have this edition in force yet"
+            ),
+            None => cause,
+        }
     }
 
     /// Fails if another machine hears it. If none can say, the operator must at least have had the time to dial it.

@@ -101,9 +101,10 @@ impl Operator {
         {
             match outcome {
                 Ok(false) => rest.push(machine),
-                outcome => outcomes.push(outcome.map(drop)),
+                outcome => outcomes.push(outcome.map(drop).map_err(|cause| (machine, cause))),
             }
         }
+        let mut outcomes = self.explain(outcomes, Some(last)).await;
         if !rest.is_empty() {
             let shared = Shared::read(&self.layout)?;
             match shared.edition.as_ref().is_some_and(|it| it.deltas_bytes() > 0) {
@@ -155,9 +156,21 @@ impl Operator {
     ) -> Vec<Result<()>> {
         let updates = stream::iter(machines).map(async |machine| {
             let Err(cause) = self.update_machine(machine, shared).await else { return Ok(()) };
-            Err(self.follow_up(machine, cause, shared).await.context(self.describe(machine)))
+            Err((machine, self.follow_up(machine, cause, shared).await.context(self.describe(machine))))
         });
-        updates.buffer_unordered(NODES_AT_ONCE).collect().await
+        self.explain(updates.buffer_unordered(NODES_AT_ONCE).collect().await, shared.edition.as_ref()).await
+    }
+
+    async fn explain(
+        &self,
+        outcomes: Vec<Result<(), (MachineId, anyhow::Error)>>,
+        edition: Option<&Edition>,
+    ) -> Vec<Result<()>> {
+        let explain = async |outcome: Result<(), _>| match (outcome, edition) {
+            (Err((machine, cause)), Some(edition)) => Err(self.with_word_of(machine, edition, cause).await),
+            (outcome, _) => outcome.map_err(|(_, cause)| cause),
+        };
+        stream::iter(outcomes).map(explain).buffered(crate::operator::NODES_AT_ONCE).collect().await
     }
 
     /// Tells a replaced machine that has come back, and says what a machine that is revoked needs.

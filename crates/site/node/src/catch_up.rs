@@ -1,30 +1,41 @@
 //! Runs [`keybraid_config::spread`] on sockets. Two machines compare editions on a short connection of their own, and
 //! each takes what it lacks. Only shared files travel, and only as an operator signed them.
+//!
+//! A machine serves on over its open connections when it can make no new one, as while its key's token is away. So for as
+//! long as a dial has not got through, the same exchange runs in a substream of the connection that is open.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Instant;
+use std::pin::pin;
+use std::sync::{Arc, Once};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use futures_util::FutureExt;
+use futures_util::future::FusedFuture;
 use keybraid_config::spread::{Call, Gate, Rounds, Step, Transfer, Word};
 use keybraid_config::{Loaded, Piece, PieceText, Refused};
 use keybraid_core::MachineId;
 use keybraid_tls::Identity;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout};
 
 use crate::current::Current;
 use crate::engine::EngineHandle;
 use crate::fragments::Fragments;
 use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
-use crate::peers::{STALL_LIMIT, Stream, dial_for, receive, receive_rest, send, send_rest, within};
+use crate::peers::{
+    STALL_LIMIT, Stream, Substream, dial_for, receive, receive_rest, send, send_rest, within,
+};
 use crate::reconfigure::Reconfigurer;
 
 const MAX_EXCHANGES: usize = 32;
 const MAX_WORD_BYTES: u32 = 4 << 20;
 const MAX_NAME_BYTES: u32 = 128;
+/// Most dials have got through by then.
+const DIALS_LEAD: Duration = Duration::from_millis(100);
 
 /// Parsing an edition takes several times its size, and goes on even if its exchange has been stopped.
 static PARSERS: Semaphore = Semaphore::const_new(1);
@@ -42,13 +53,37 @@ fn lacks_files(config: &Loaded) -> bool {
     config.editions.later().next().is_some() || config.check_whole().is_err()
 }
 
-/// A connection on which both have said their word.
-struct Exchange {
+trait Bytes: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Bytes for T {}
+
+/// A connection or a substream.
+struct Route {
     peer: MachineId,
+    identity: Identity,
+    stream: Box<dyn Bytes>,
+}
+
+impl Route {
+    fn of(peer: MachineId, stream: Stream) -> Result<Self> {
+        Ok(Self { peer, identity: Identity::of_peer(stream.get_ref().1)?, stream: Box::new(stream) })
+    }
+}
+
+impl From<Substream> for Route {
+    fn from(Substream { peer, identity, bytes }: Substream) -> Self {
+        Self { peer, identity, stream: Box::new(bytes) }
+    }
+}
+
+type Callers = (mpsc::Receiver<(MachineId, Stream)>, mpsc::Receiver<Substream>);
+
+/// A route on which both have said their word.
+struct Exchange {
+    route: Route,
     /// Its word counts. Any other machine can only show what operators have signed.
     is_contact: bool,
     theirs: Word,
-    stream: Stream,
 }
 
 impl CatchUp {
@@ -64,11 +99,7 @@ impl CatchUp {
 
     /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
     /// The [`Gate`] stays shut while any of that is on its way.
-    pub async fn start(
-        self,
-        callers: mpsc::Receiver<(MachineId, Stream)>,
-        differing: mpsc::Receiver<MachineId>,
-    ) {
+    pub async fn start(self, callers: Callers, differing: mpsc::Receiver<MachineId>) {
         tokio::spawn(self.clone().answer(callers));
         tokio::spawn(self.clone().call(differing));
         let _ = self.gate.subscribe().wait_for(|gate| !gate.is_starting()).await;
@@ -76,7 +107,7 @@ impl CatchUp {
 
     async fn call(mut self, mut differing: mpsc::Receiver<MachineId>) {
         let mut rounds = Rounds::new(Instant::now());
-        let (mut openings, mut transfers) = (JoinSet::new(), JoinSet::new());
+        let (mut exchanges, (has_opened, mut opened)) = (JoinSet::new(), mpsc::unbounded_channel());
         let mut admissions = self.engine.admission.subscribe();
         loop {
             let admission = *admissions.borrow_and_update();
@@ -96,19 +127,21 @@ impl CatchUp {
             drop(config);
             let (calls, wake_at) = rounds.poll(now);
             for call in calls {
-                let this = self.clone();
-                openings.spawn(async move { (call, this.dial(call).await) });
+                let (this, has_opened) = (self.clone(), has_opened.clone());
+                exchanges.spawn(async move {
+                    let once = Once::new();
+                    let on_open = || once.call_once(|| _ = has_opened.send(call));
+                    let outcome = this.dial(call, &on_open).await;
+                    on_open();
+                    (call, outcome)
+                });
             }
             tokio::select! {
                 Ok(()) = self.config.changed() => {}
                 Ok(()) = admissions.changed() => {}
                 Some(peer) = differing.recv() => rounds.differs(Instant::now(), peer),
-                Some(Ok((call, exchange))) = openings.join_next() => {
-                    rounds.opened(call);
-                    let this = self.clone();
-                    transfers.spawn(async move { (call, this.finish(call, exchange).await) });
-                }
-                Some(Ok((call, outcome))) = transfers.join_next() => {
+                Some(call) = opened.recv() => rounds.opened(call),
+                Some(Ok((call, outcome))) = exchanges.join_next() => {
                     let failed = |error: &_| tracing::debug!("cannot compare with {:?}: {}", call.peer, explain(error));
                     rounds.ended(Instant::now(), call, outcome.inspect_err(failed).is_err(), self.is_behind());
                 }
@@ -117,35 +150,62 @@ impl CatchUp {
         }
     }
 
-    async fn dial(&self, Call { peer, is_only_word }: Call) -> Result<Box<Exchange>> {
-        let stream = dial_for(CATCH_UP_PROTOCOL, self.current().without_pins()?, peer).await?;
-        let mut exchange = self.open(peer, stream).await?;
-        send(&mut exchange.stream, &is_only_word).await.map(|()| exchange)
+    /// `on_open` is called whenever words have passed.
+    async fn dial(&self, call: Call, on_open: &(impl Fn() + Sync)) -> Result<()> {
+        let config = self.current().without_pins()?;
+        let mut dial = pin!(dial_for(CATCH_UP_PROTOCOL, config, call.peer));
+        let inside = async {
+            let substream = self.engine.substream(call.peer).await.context("no connection is open")?;
+            self.exchange(call, substream.into(), on_open).await
+        };
+        let stream = match timeout(DIALS_LEAD, &mut dial).await {
+            Ok(Ok(stream)) => stream,
+            Ok(Err(cause)) => return inside.await.map_err(|_| cause),
+            // Megabytes go better on a connection of their own, and a transfer goes on where it was stopped.
+            Err(_) => {
+                let mut inside = Box::pin(inside.fuse());
+                tokio::select! {
+                    Ok(()) = &mut inside => return Ok(()),
+                    dialled = &mut dial => match dialled {
+                        Err(cause) if !inside.is_terminated() => return inside.await.map_err(|_| cause),
+                        dialled => dialled?,
+                    }
+                }
+            }
+        };
+        self.exchange(call, Route::of(call.peer, stream)?, on_open).await
     }
 
-    async fn finish(&self, call: Call, exchange: Result<Box<Exchange>>) -> Result<()> {
-        let mut exchange = exchange?;
+    async fn exchange(&self, call: Call, route: Route, on_open: &(impl Fn() + Sync)) -> Result<()> {
+        let mut exchange = self.open(route).await?;
+        send(&mut exchange.route.stream, &call.is_only_word).await?;
+        on_open();
         if !call.is_only_word {
             self.take(&mut exchange).await?;
-            self.give(&mut exchange.stream).await?;
+            self.give(&mut exchange.route).await?;
         }
         Ok(())
     }
 
     /// Each caller has one exchange of words and one of pieces at most, so that none can crowd out the rest.
-    async fn answer(self, mut callers: mpsc::Receiver<(MachineId, Stream)>) {
+    async fn answer(self, (mut dialled, mut substreams): Callers) {
         let (mut openings, mut transfers) = (JoinSet::new(), JoinSet::new());
         let [mut opening, mut transferring]: [BTreeMap<MachineId, AbortHandle>; 2] = Default::default();
         loop {
             let this = self.clone();
+            let caller = async {
+                tokio::select! {
+                    Some((peer, stream)) = dialled.recv() => Some(Route::of(peer, stream)),
+                    Some(substream) = substreams.recv() => Some(Ok(substream.into())),
+                    else => None,
+                }
+            };
             let earlier = tokio::select! {
-                Some((peer, stream)) = callers.recv() => {
-                    if openings.len() >= MAX_EXCHANGES {
-                        continue;
-                    }
-                    opening.insert(peer, openings.spawn(async move {
-                        let mut exchange = this.open(peer, stream).await.ok()?;
-                        let is_only_word: bool = receive(&mut exchange.stream, MAX_NAME_BYTES).await.ok()?;
+                Some(route) = caller => {
+                    let Some(route) = route.ok().filter(|_| openings.len() < MAX_EXCHANGES) else { continue };
+                    opening.insert(route.peer, openings.spawn(async move {
+                        let mut exchange = this.open(route).await.ok()?;
+                        let is_only_word: bool = receive(&mut exchange.route.stream, MAX_NAME_BYTES).await.ok()?;
                         (!is_only_word).then_some(exchange)
                     }))
                 }
@@ -153,8 +213,8 @@ impl CatchUp {
                     let Some(mut exchange) = opened.ok().flatten().filter(|_| transfers.len() < MAX_EXCHANGES) else {
                         continue;
                     };
-                    transferring.insert(exchange.peer, transfers.spawn(async move {
-                        this.give(&mut exchange.stream).await?;
+                    transferring.insert(exchange.route.peer, transfers.spawn(async move {
+                        this.give(&mut exchange.route).await?;
                         this.take(&mut exchange).await
                     }))
                 }
@@ -165,13 +225,13 @@ impl CatchUp {
         }
     }
 
-    async fn open(&self, peer: MachineId, mut stream: Stream) -> Result<Box<Exchange>> {
+    async fn open(&self, mut route: Route) -> Result<Box<Exchange>> {
         let own = self.gate.borrow().word(Instant::now(), &self.current().editions);
-        send(&mut stream, &own).await?;
-        let theirs: Word = receive(&mut stream, MAX_WORD_BYTES).await?;
+        send(&mut route.stream, &own).await?;
+        let theirs: Word = receive(&mut route.stream, MAX_WORD_BYTES).await?;
         let (config, mut heard) = (self.current(), None);
-        let is_known = config.admit_node(&Identity::of_peer(stream.get_ref().1)?).is_ok();
-        let contact = config.contacts().take(&peer).filter(|_| is_known);
+        let is_known = config.admit_node(&route.identity).is_ok();
+        let contact = config.contacts().take(&route.peer).filter(|_| is_known);
         self.gate
             .send_modify(|gate| heard = Some(gate.hear(Instant::now(), &config.editions, contact, &theirs)));
         drop(config);
@@ -183,10 +243,11 @@ impl CatchUp {
             anyhow::Ok(())
         };
         tokio::spawn(heed).await??;
-        Ok(Box::new(Exchange { peer, is_contact: contact.is_some(), theirs, stream }))
+        Ok(Box::new(Exchange { route, is_contact: contact.is_some(), theirs }))
     }
 
-    async fn take(&self, Exchange { peer, is_contact, theirs, stream }: &mut Exchange) -> Result<()> {
+    async fn take(&self, exchange: &mut Exchange) -> Result<()> {
+        let Exchange { route: Route { peer, stream, .. }, is_contact, theirs } = exchange;
         let (config, theirs) = (self.current(), std::mem::take(theirs));
         let by = format!("node {:?}", config.machine_name(*peer));
         let mut transfer =
@@ -239,7 +300,12 @@ impl CatchUp {
     }
 
     /// Most pieces of a large file are the same from one edition to the next.
-    async fn ask(&self, peer: MachineId, stream: &mut Stream, piece: &Piece) -> Result<Option<PieceText>> {
+    async fn ask(
+        &self,
+        peer: MachineId,
+        stream: &mut Box<dyn Bytes>,
+        piece: &Piece,
+    ) -> Result<Option<PieceText>> {
         if let own @ Some(_) = self.own_piece(piece.sha256.clone()).await? {
             return Ok(own);
         }
@@ -255,12 +321,12 @@ impl CatchUp {
     }
 
     /// A request is a piece's name, with `+N` if N bytes of the reply have come before.
-    async fn give(&self, stream: &mut Stream) -> Result<()> {
+    async fn give(&self, Route { identity, stream, .. }: &mut Route) -> Result<()> {
         while let Some(request) = receive::<Option<String>>(stream, MAX_NAME_BYTES).await? {
             // An exchange may outlast the peer's certificate, or its place in the map.
-            let (config, peer) = (self.current(), Identity::of_peer(stream.get_ref().1)?);
-            config.admit_node(&peer)?;
-            config.trust.check(&peer)?;
+            let config = self.current();
+            config.admit_node(identity)?;
+            config.trust.check(identity)?;
             drop(config);
             let (name, from) = request.split_once('+').unwrap_or((&request, "0"));
             let text = self.own_piece(name.into()).await?.map(|piece| piece.text);

@@ -1,5 +1,6 @@
 //! Keys in a PKCS#11 token, and changes of storage key. `examples/hsm.sh` has a whole network.
 
+mod editions;
 mod storage_key;
 
 use std::fs;
@@ -213,12 +214,9 @@ async fn a_token_that_hangs_stops_only_new_handshakes_and_raises_an_alarm() {
     assert!(master.endpoint.connect().await.is_err());
     rekey_on(&mut open).await;
     assert_eq!(stalls, 0, "a call waited for the token");
-    // An edition needs a new connection. So the command says that west lacks it, and east alone enforces it for now.
     fleet.admin("revoke alice").fails(1, "west");
-    let issued = open[0].send(&Request::enc_keys("bob", 1, 256)).await.unwrap();
-    for key in issued.keys().map_or(Vec::new(), |it| it.keys) {
-        assert!(open[1].send(&Request::dec_keys("alice", &[key.id])).await.unwrap().keys().is_err());
-    }
+    let issue = Request::enc_keys("bob", 1, 256);
+    until("west hears of it", async || !open[0].send(&issue).await.is_ok_and(|it| it.status != 401)).await;
 
     fs::remove_file(hsm.file("hang")).unwrap();
     until("the alarm is cleared", async || log(&fleet).contains("alarm hsm-down cleared")).await;

@@ -19,4 +19,16 @@ pub enum EditionsMessage {
     Deltas(Vec<String>, Vec<String>),
     /// First on each connection: the IDs of the editions that this machine holds, and a checksum of what it has revoked.
     Greeting(MachineId, Vec<String>, u64),
+    /// Of the byte stream with this number inside the connection, on which two machines compare editions.
+    Substream(u64, SubstreamPart),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SubstreamPart {
+    /// Nothing else is sent until the other end has answered in kind. Release 0.4.0 skips it.
+    Open,
+    /// The next waits for an `Ack`.
+    Chunk(#[serde(with = "serde_bytes")] Vec<u8>),
+    Ack,
+    Close,
 }

@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use keybraid_config::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
     CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HEARS_PATH, HOLDINGS_PATH,
-    LEAVE_PATH, METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release, SERVING_PATH,
-    STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, SYNCED_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
-    UPLOAD_PATH, Update, Upload, WHEREABOUTS_PATH,
+    IN_FORCE_PATH, LEAVE_PATH, METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release,
+    SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, SYNCED_PATH, TAKE_OVER_PATH, TESTIMONY_PATH,
+    THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload, WHEREABOUTS_PATH,
 };
-use keybraid_config::{Act, Order, Refused, SharedFile, Vouched};
+use keybraid_config::{Act, Loaded, Order, Refused, SharedFile, Vouched};
 use keybraid_core::MachineId;
 use keybraid_core::{Event, Input, NodeId, Side};
 use keybraid_history::HISTORY_PATH;
@@ -171,15 +171,18 @@ impl Api {
                 self.obey(caller, if leaves { "leave" } else { "stay" }, || self.engine.leave(leaves)).await
             }
             (&Method::POST, HEARS_PATH) => {
-                let name: String = json_body(&request)?;
-                let nodes = (0..).map(NodeId).take(config.names().len()).map(MachineId::first);
-                let hears =
-                    match nodes.flat_map(|it| [it, it.partner()]).find(|it| config.machine_name(*it) == name)
-                    {
-                        Some(it) => self.engine.hears(it).await || probe(config, it).await == Found::Upgraded,
-                        None => false,
-                    };
+                let hears = match machine_named(&config, &request)? {
+                    Some(it) => self.engine.hears(it).await || probe(config, it).await == Found::Upgraded,
+                    None => false,
+                };
                 Ok(response::json(StatusCode::OK, &hears))
+            }
+            (&Method::POST, IN_FORCE_PATH) => {
+                let id = match machine_named(&config, &request)? {
+                    Some(it) => self.engine.in_force_at(it).await,
+                    None => None,
+                };
+                Ok(response::json(StatusCode::OK, &id))
             }
             (&Method::GET, HOLDINGS_PATH) => {
                 let held = self.engine.holdings().await.ok_or_else(|| failed("the node is stopping"))?;
@@ -276,6 +279,13 @@ async fn blocking<T: Send + 'static>(
 fn json_body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, HttpError> {
     serde_json::from_slice(request.body())
         .map_err(|cause| HttpError::bad_request(format!("the body: {cause}")))
+}
+
+/// The body is its name.
+fn machine_named(config: &Loaded, request: &HttpRequest) -> Result<Option<MachineId>, HttpError> {
+    let name: String = json_body(request)?;
+    let nodes = (0..).map(NodeId).take(config.names().len()).map(MachineId::first);
+    Ok(nodes.flat_map(|it| [it, it.partner()]).find(|it| config.machine_name(*it) == name))
 }
 
 fn refusal(refused: Refused) -> HttpError {

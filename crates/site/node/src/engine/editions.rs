@@ -11,7 +11,8 @@ use tokio::sync::{mpsc, oneshot};
 use super::admission::Admission;
 use super::greetings::Greetings;
 use super::handle::Doubt;
-use crate::peers::Peers;
+use super::lookout::Lookout;
+use crate::peers::{Peers, Substream};
 
 const UNASKED: Micros = 0;
 const ASK_SPACING: Micros = 2 * MILLISECOND;
@@ -43,22 +44,49 @@ pub struct Inquiries {
     /// Takes the machines with which to compare editions.
     ahead: mpsc::Sender<MachineId>,
     relay: mpsc::Sender<(MachineId, EditionsMessage)>,
+    /// Takes those that other machines open.
+    substreams: mpsc::Sender<Substream>,
+    lookout: Lookout,
+    /// Each waits for a machine's answer to a question of this time.
+    questions: Vec<(MachineId, Micros, oneshot::Sender<String>)>,
 }
 
 impl Inquiries {
-    pub fn new(ahead: mpsc::Sender<MachineId>, relay: mpsc::Sender<(MachineId, EditionsMessage)>) -> Self {
+    pub fn new(
+        ahead: mpsc::Sender<MachineId>,
+        relay: mpsc::Sender<(MachineId, EditionsMessage)>,
+        substreams: mpsc::Sender<Substream>,
+    ) -> Self {
         Self {
             greetings: Greetings::default(),
             waiting: Vec::new(),
             informants: BTreeMap::new(),
             ahead,
             relay,
+            substreams,
+            lookout: Lookout::default(),
+            questions: Vec::new(),
         }
     }
 
     /// `caller` is told whether this machine has reached every edition that those had.
     pub fn add(&mut self, now: Micros, doubt: Doubt, caller: oneshot::Sender<bool>) {
         self.waiting.push(Waiting { doubt, since: now, caller });
+    }
+
+    /// `caller` is told the ID of the edition that the machine has in force, if that answers on an open connection.
+    pub fn ask_in_force(
+        &mut self,
+        now: Micros,
+        machine: MachineId,
+        peers: &mut Peers,
+        caller: oneshot::Sender<String>,
+    ) {
+        self.questions.retain(|(.., caller)| !caller.is_closed());
+        if peers.is_connected(machine) {
+            self.questions.push((machine, now, caller));
+            peers.send(machine, None, &Packet::Editions(EditionsMessage::Which(now)).encode());
+        }
     }
 
     pub fn on_message(&mut self, config: &Loaded, peers: &mut Peers, from: Line, message: EditionsMessage) {
@@ -69,6 +97,11 @@ impl Inquiries {
             }
             EditionsMessage::These(asked_at, ids) => {
                 self.greetings.on_answer(config, from.machine, &ids);
+                for (.., caller) in
+                    self.questions.extract_if(.., |(of, at, _)| (*of, *at) == (from.machine, asked_at))
+                {
+                    let _ = caller.send(ids.first().cloned().unwrap_or_default());
+                }
                 // The one that is behind may be unable to dial.
                 if asked_at == UNASKED && ids != config.revision.editions {
                     let _ = self.ahead.try_send(from.machine);
@@ -80,6 +113,11 @@ impl Inquiries {
                 };
                 let shown = ids.into_iter().take(MAX_EDITIONS).filter(|id| !config.editions.has_heard_of(id));
                 informant.on_answer(asked_at, shown.collect());
+            }
+            EditionsMessage::Substream(id, part) => {
+                if let Some(opened) = peers.on_substream(from, id, part) {
+                    let _ = self.substreams.try_send(opened);
+                }
             }
             about_deltas => drop(self.relay.try_send((from.machine, about_deltas))),
         }
@@ -97,6 +135,14 @@ impl Inquiries {
     /// Asks, and answers the calls that need wait no longer. Returns when to do so again.
     pub fn poll(&mut self, now: Micros, config: &Loaded, peers: &mut Peers) -> Micros {
         let (held, look_at) = (&config.editions, self.greetings.poll(now, config, peers));
+        if let Some([last, next]) = self.lookout.poll(now, config, peers) {
+            for machine in last.into_iter().flatten().filter(|it| self.informants[it].is_ahead(held)) {
+                let _ = self.ahead.try_send(machine);
+            }
+            next.into_iter()
+                .flatten()
+                .for_each(|it| self.informants.entry(it).or_default().ask(now, it, peers));
+        }
         for Waiting { doubt, since, caller } in std::mem::take(&mut self.waiting) {
             let mut is_owed = false;
             for machine in &doubt.asked {
@@ -121,7 +167,7 @@ impl Inquiries {
                 self.waiting.push(Waiting { doubt, since, caller });
             }
         }
-        if self.waiting.is_empty() { look_at } else { now + ASK_SPACING }
+        if self.waiting.is_empty() { look_at.min(self.lookout.wake_at()) } else { now + ASK_SPACING }
     }
 }
 

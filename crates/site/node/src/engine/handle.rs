@@ -19,9 +19,11 @@ use super::admission::Admission;
 use super::busy::BusyNodes;
 use super::receipt::Receipt;
 use crate::history::Notes;
+use crate::peers::Substream;
 use crate::timings::Meter;
 
 const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
+const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 
 /// A running node stopped because it could not make a write durable.
 #[derive(Debug, thiserror::Error)]
@@ -88,6 +90,8 @@ pub(super) enum Event {
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Leave(bool),
     Compared(MachineId),
+    Substream(MachineId, oneshot::Sender<Option<Substream>>),
+    InForceAt(MachineId, oneshot::Sender<String>),
     Hears(MachineId, oneshot::Sender<bool>),
     Holdings(oneshot::Sender<Holdings>),
     Glance([AppName; 2], Vec<KeyId>, oneshot::Sender<Option<Glance>>),
@@ -212,6 +216,16 @@ impl EngineHandle {
 
     pub fn leave(&self, leaves: bool) {
         self.send(Event::Leave(leaves));
+    }
+
+    /// `None` if no connection is open.
+    pub async fn substream(&self, machine: MachineId) -> Option<Substream> {
+        self.ask(|caller| Event::Substream(machine, caller)).await?
+    }
+
+    /// The ID of that machine's edition, if it says so in time on an open connection.
+    pub async fn in_force_at(&self, machine: MachineId) -> Option<String> {
+        tokio::time::timeout(ANSWER_LIMIT, self.ask(|caller| Event::InForceAt(machine, caller))).await.ok()?
     }
 
     pub async fn hears(&self, machine: MachineId) -> bool {

@@ -9,6 +9,7 @@ mod disk;
 mod editions;
 mod greetings;
 mod handle;
+mod lookout;
 mod receipt;
 mod report;
 mod stock;
@@ -45,7 +46,7 @@ use stock::StockQueries;
 
 use crate::current::Current;
 use crate::entropy::SystemEntropy;
-use crate::peers::{PeerEvent, PeerEvents, Peers};
+use crate::peers::{PeerEvent, PeerEvents, Peers, Substream};
 use crate::refused::Refused;
 
 /// The most that a turn takes from each queue. A peer that sends faster is held back by TCP.
@@ -96,6 +97,8 @@ pub struct Inlets {
     /// Machines that have been found to hold other editions.
     pub ahead: mpsc::Receiver<MachineId>,
     pub found_ahead: mpsc::Sender<MachineId>,
+    /// Those that other machines open to compare editions.
+    pub substreams: mpsc::Receiver<Substream>,
     /// The messages about deltas.
     pub relayed: mpsc::Receiver<(MachineId, EditionsMessage)>,
 }
@@ -129,7 +132,9 @@ impl Engine {
         let role = watch::Sender::new(machine.role());
         let (found_ahead, ahead) = mpsc::channel(TURN_EVENTS);
         let (to_relay, relayed) = mpsc::channel(RELAYED_MESSAGES);
+        let (opened, substreams) = mpsc::channel(RELAYED_MESSAGES);
         let inlets = Inlets {
+            substreams,
             found_ahead: found_ahead.clone(),
             relayed,
             ahead,
@@ -153,7 +158,7 @@ impl Engine {
                 calls,
                 refused: inlets.refused.clone(),
                 stock_queries: StockQueries::default(),
-                inquiries: Inquiries::new(found_ahead, to_relay),
+                inquiries: Inquiries::new(found_ahead, to_relay, opened),
                 peers,
                 devices,
                 disk,
@@ -288,6 +293,10 @@ impl Engine {
                 self.leaves_until = now.micros + lasts;
             }
             Event::Compared(with) => self.inquiries.greetings.first.on_compared(with),
+            Event::Substream(machine, caller) => drop(caller.send(self.peers.open_substream(machine))),
+            Event::InForceAt(machine, caller) => {
+                self.inquiries.ask_in_force(now.micros, machine, &mut self.peers, caller)
+            }
             Event::Hears(machine, caller) => _ = caller.send(self.peers.hears(machine)),
             Event::Holdings(caller) => {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::stamps::Stamps;
+use super::substream::Substreams;
 use super::{PeerEvent, PeerEvents};
 use crate::framing::{Stamp, push_frame, read_frame};
 
@@ -91,6 +92,11 @@ impl Drain {
         }
     }
 
+    #[cfg(test)]
+    pub fn take_all(&self) -> Vec<u8> {
+        std::mem::take(&mut self.0.frames.lock().expect("never poisoned").bytes)
+    }
+
     /// They could not be sent after all.
     pub fn put_back(&self, first: Vec<u8>) {
         self.0.frames.lock().expect("never poisoned").bytes.splice(..0, first);
@@ -139,6 +145,7 @@ pub struct Connection {
     pub dialled: bool,
     pub opened: Instant,
     pub outbox: Outbox,
+    pub(super) substreams: Substreams,
     _keep_open: oneshot::Sender<Infallible>,
 }
 
@@ -156,7 +163,8 @@ pub async fn run(
     let line = Line { machine: peer, serial: SERIALS.fetch_add(1, Ordering::Relaxed) };
     let (_keep_open, dropped) = oneshot::channel();
     let (outbox, opened) = (Outbox(queue.clone()), Instant::now());
-    let connection = Connection { line, identity, dialled, opened, outbox, _keep_open };
+    let substreams = Substreams::new(dialled, outbox.clone());
+    let connection = Connection { line, identity, dialled, opened, outbox, substreams, _keep_open };
     let _ = events.send(PeerEvent::Opened(Box::new(connection))).await;
 
     let (reader, writer) = tokio::io::split(stream);

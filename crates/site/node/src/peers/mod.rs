@@ -8,11 +8,13 @@ mod json;
 mod names;
 mod ping;
 mod stamps;
+mod substream;
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use keybraid_config::Loaded;
+use keybraid_core::wire::SubstreamPart;
 use keybraid_core::{Event, Line, MachineId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -24,6 +26,7 @@ pub use establish::{Found, Stream, accept_peers, dial_for, probe, within};
 pub use json::{STALL_LIMIT, receive, receive_rest, send, send_rest};
 use names::Names;
 pub use ping::{Pinged, ping};
+pub use substream::Substream;
 
 use crate::current::Current;
 use crate::expiry::{self, HAND_OVER_AHEAD_S, Sweeps};
@@ -111,9 +114,29 @@ impl Peers {
 
     /// The machines that this one connects to ahead of need, and has no connection to.
     pub fn unconnected(&self) -> Vec<MachineId> {
-        let is_unconnected =
-            |id: &MachineId| self.peers.get(id).is_none_or(|peer| peer.connections.is_empty());
-        ahead::wanted(&self.config.borrow()).into_iter().filter(is_unconnected).collect()
+        ahead::wanted(&self.config.borrow()).into_iter().filter(|id| !self.is_connected(*id)).collect()
+    }
+
+    pub fn is_connected(&self, machine: MachineId) -> bool {
+        self.peers.get(&machine).is_some_and(|peer| !peer.connections.is_empty())
+    }
+
+    pub fn connected(&self) -> impl Iterator<Item = MachineId> {
+        self.peers.iter().filter(|(_, peer)| !peer.connections.is_empty()).map(|(id, _)| *id)
+    }
+
+    /// `None` if no connection is open.
+    pub fn open_substream(&mut self, peer: MachineId) -> Option<Substream> {
+        let connection = self.peers.get_mut(&peer)?.connections.last_mut()?;
+        Some(Substream { peer, bytes: connection.substreams.open()?, identity: connection.identity.clone() })
+    }
+
+    /// Returns the substream, if the other end has just opened it.
+    pub fn on_substream(&mut self, from: Line, id: u64, part: SubstreamPart) -> Option<Substream> {
+        let connection =
+            self.peers.get_mut(&from.machine)?.connections.iter_mut().find(|it| it.line == from)?;
+        let bytes = connection.substreams.receive(id, part)?;
+        Some(Substream { peer: from.machine, identity: connection.identity.clone(), bytes })
     }
 
     /// On the connection with this serial number, if that is still open.
