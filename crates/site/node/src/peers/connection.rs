@@ -92,11 +92,6 @@ impl Drain {
         }
     }
 
-    #[cfg(test)]
-    pub fn take_all(&self) -> Vec<u8> {
-        std::mem::take(&mut self.0.frames.lock().expect("never poisoned").bytes)
-    }
-
     /// They could not be sent after all.
     pub fn put_back(&self, first: Vec<u8>) {
         self.0.frames.lock().expect("never poisoned").bytes.splice(..0, first);
@@ -163,7 +158,8 @@ pub async fn run(
     let line = Line { machine: peer, serial: SERIALS.fetch_add(1, Ordering::Relaxed) };
     let (_keep_open, dropped) = oneshot::channel();
     let (outbox, opened) = (Outbox(queue.clone()), Instant::now());
-    let substreams = Substreams::new(dialled, outbox.clone());
+    let shared = outbox.clone();
+    let substreams = Substreams::new(dialled, move |message| shared.push(message));
     let connection = Connection { line, identity, dialled, opened, outbox, substreams, _keep_open };
     let _ = events.send(PeerEvent::Opened(Box::new(connection))).await;
 

@@ -4,6 +4,7 @@
 //! last took noticeably longer than a bare round trip.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_core::MachineId;
@@ -13,8 +14,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use super::connection::Outbox;
-
 /// How long other messages may wait behind a chunk.
 const TARGET_DELAY: Duration = Duration::from_millis(5);
 const MIN_CHUNK_BYTES: usize = 512;
@@ -23,6 +22,9 @@ const MAX_CHUNK_BYTES: usize = 256 << 10;
 const OPEN_LIMIT: Duration = Duration::from_secs(3);
 /// Of those that each end opens on one connection.
 const MAX_OPEN: usize = 4;
+
+/// Queues a message on the connection.
+type Outbox = Arc<dyn Fn(&[u8]) + Send + Sync>;
 
 pub struct Substream {
     pub peer: MachineId,
@@ -47,8 +49,8 @@ struct Inlet {
 struct Outlet(u64, Outbox);
 
 impl Substreams {
-    pub fn new(dialled: bool, outbox: Outbox) -> Self {
-        Self { next: dialled.into(), open: HashMap::new(), outbox }
+    pub fn new(dialled: bool, push: impl Fn(&[u8]) + Send + Sync + 'static) -> Self {
+        Self { next: dialled.into(), open: HashMap::new(), outbox: Arc::new(push) }
     }
 
     pub fn open(&mut self) -> Option<DuplexStream> {
@@ -87,7 +89,7 @@ impl Substreams {
 
 impl Outlet {
     fn send(&self, part: SubstreamPart) {
-        self.1.push(&Packet::Editions(EditionsMessage::Substream(self.0, part)).encode());
+        self.1(&Packet::Editions(EditionsMessage::Substream(self.0, part)).encode());
     }
 }
 
@@ -148,28 +150,30 @@ async fn carry(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Mutex};
+    use std::sync::Mutex;
 
     use tokio::time::{sleep, sleep_until};
 
-    use super::super::connection::Drain;
     use super::*;
-    use crate::framing::read_frame;
+    use crate::framing::{push_frame, read_frame};
 
     type End = Arc<Mutex<Substreams>>;
 
     /// Two ends of a line, with the substreams that reach the second and the longest that anything has queued.
     fn joined(bytes_per_s: u32) -> ([End; 2], mpsc::UnboundedReceiver<DuplexStream>, Arc<Mutex<Duration>>) {
         const ONE_WAY: Duration = Duration::from_millis(30);
-        let drains = [false; 2].map(Drain::new);
-        let ends = [0, 1].map(|end| Arc::new(Mutex::new(Substreams::new(end == 0, drains[end].outbox()))));
+        let queues: [Arc<Mutex<Vec<u8>>>; 2] = Default::default();
+        let push_to =
+            |queue: Arc<Mutex<_>>| move |message: &[u8]| push_frame(&mut queue.lock().unwrap(), message);
+        let ends =
+            [0, 1].map(|end| Arc::new(Mutex::new(Substreams::new(end == 0, push_to(queues[end].clone())))));
         let ((opened, accepted), longest) = (mpsc::unbounded_channel(), Arc::<Mutex<Duration>>::default());
-        for (drain, to) in drains.into_iter().zip(ends.iter().rev().map(Arc::downgrade)) {
+        for (queue, to) in queues.into_iter().zip(ends.iter().rev().map(Arc::downgrade)) {
             let (opened, longest) = (opened.clone(), longest.clone());
             let (flying, mut landing) = mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
             tokio::spawn(async move {
                 loop {
-                    let frames = drain.take_all();
+                    let frames = std::mem::take(&mut *queue.lock().unwrap());
                     let busy = Duration::from_secs(frames.len() as u64) / bytes_per_s;
                     longest.lock().map(|mut longest| *longest = busy.max(*longest)).unwrap();
                     sleep(busy.max(Duration::from_millis(1))).await;
@@ -222,7 +226,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_peer_can_make_it_hold_only_a_few_chunks() {
-        let mut end = Substreams::new(true, Drain::new(false).outbox());
+        let mut end = Substreams::new(true, |_| ());
         let mut opened = Vec::from_iter((0..100).filter_map(|id| end.receive(id, SubstreamPart::Open)));
         assert!(opened.len() == MAX_OPEN && end.open().is_some());
         end.receive(0, SubstreamPart::Chunk(vec![0; MAX_CHUNK_BYTES + 1]));
