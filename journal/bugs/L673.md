@@ -23,7 +23,7 @@ The failing run had no standby, so the first is the likely one.
 
 **Fix.** A SKIP slave's terms are [settled at enrolment](L21.md). One that refuses one path has no route, so no key is ever relayed for it, and none can be ready. The core is asked only until `finalise`, about the callers of 0.4.0, and the peer gets 503 while it cannot say.
 
-A key that was relayed before an operator narrowed its slave's terms is refused to that slave, like one from before a `restrict`. Such a key could wait as a ready one, and go to the master in a slow call. So a peer's final refusal (400 or 401) now drops the pair's ready keys at each of the master's machines.
+A key that was relayed before an operator narrowed its slave's terms is still delivered, since only new keys need a route on the present terms. One from before a `restrict` is refused, as the operator has ordered. Such a key could wait as a ready one, and go to the master in a slow call. So a peer's final refusal (400 or 401) now drops the pair's ready keys at each of the master's machines.
 Until the peer has refused an export, nothing here can know of the change, which is [W677](W677.md).
 
 **Cost.** After `finalise`, an import asks one question fewer. A final refusal costs its pair's ready keys, and an errand to each of the master's machines.
@@ -31,6 +31,7 @@ Until the peer has refused an export, nothing here can know of the change, which
 **Tests.** In `crates/keybraid/tests/processes`:
 
 - `no_key_is_taken_for_a_slave_that_could_not_be_given_it`
+- `a_key_that_was_relayed_outlasts_a_narrowing_of_its_slaves_terms`
 - `no_ready_key_is_given_out_once_the_peer_has_refused_its_pair_for_good`
 - `before_finalise_no_key_is_taken_for_a_router_or_while_nobody_can_say_whether_it_is_one`. Its 401 rests on the gateway's question. Its 503 has other causes too, since a machine that cannot answer that has no pads either.
 - `finalise_is_not_approved_if_a_router_has_called_by_skip_since_it_was_proposed`

@@ -298,3 +298,35 @@ async fn a_peer_is_found_by_either_spelling_of_its_name() {
     let key = net.app("alice").enc_keys("zoe\u{308}").await.unwrap().keys.remove(0);
     Pair::enrolled(net.dir(), "alice", "zo\u{eb}").collect(&key).await;
 }
+
+/// Applies the network's own file, with this in place of one application's term.
+pub fn apply_with(net: &Net, term: &str, instead: &str) -> String {
+    let (file, exported) = (net.dir().join("amended.toml"), net.run("admin export").succeeds().stdout);
+    std::fs::write(&file, exported.replace(term, instead)).unwrap();
+    net.run(&format!("admin apply {}", file.display())).succeeds().stdout
+}
+
+/// L21.
+#[tokio::test]
+async fn a_key_keeps_the_terms_on_which_it_was_issued() {
+    let net = Net::start(&NETWORK.replace("\"anna\", accept_single_path = true", "\"anna\"")).await;
+    let (amy, sue, sam) = (net.app("amy"), net.app("sue"), net.app("sam"));
+    let sues = eventually(async || amy.enc_keys("sue").await).await.keys.remove(0);
+    let sams = eventually(async || amy.enc_keys("sam").await).await.keys.remove(0);
+    apply_with(&net, "accept_single_path", "refuse_single_path");
+    crate::daemon::amend_application(&net, "sam", |sam| sam.refuse_single_path = true).await;
+    assert!(!net.run("admin export").succeeds().stdout.contains("accept_single_path"));
+    apply_with(&net, "accept_single_path", "refuse_single_path");
+    assert_eq!(amy.enc_keys_status("sue").await, Some(503));
+
+    let sues = in_skip_form(&sues);
+    assert_eq!(
+        status(&sue, &collecting(&sues, "amy")).await,
+        200,
+        "her master has a key that she is refused"
+    );
+    // He could never have had his without its mark, and still can with it.
+    assert_eq!(final_status(&sam, &Request::get(&collecting(&in_skip_form(&sams), "amy"))).await, 401);
+    let collected = sam.send(&Request::dec_keys("amy", &[sams.id])).await.unwrap().keys().unwrap();
+    assert!(collected.extension.single_path);
+}

@@ -49,7 +49,8 @@ pub struct Application {
     pub refuse_single_path: bool,
     /// It may be given a key that took one path even by SKIP, whose replies cannot say so. That keeps it served while
     /// only one path has key, and the gain was not measured. It is off since weaker key must not come in silence. Turn
-    /// it on for a router at a site with one link. See `journal/bugs/L21.md`.
+    /// it on for a router at a site with one link. See `journal/bugs/L21.md`. Beside `refuse_single_path` it holds only
+    /// for keys that were issued before that was set.
     #[serde(default, skip_serializing_if = "is_default")]
     pub accept_single_path: bool,
     /// It may ask for keys of under 128 bits, which saves link key in proportion; that was not measured. It is off

@@ -9,7 +9,7 @@ use super::awkward::{Awkward, KEYS, random_key, sending, with};
 use super::inward::assert_gone;
 use crate::daemon::amend_application;
 use crate::harness::{amend_settings, final_status, once_recovered};
-use crate::skip::{plant_skip_call, undo_finalise};
+use crate::skip::{apply_with, plant_skip_call, undo_finalise};
 
 /// K664.
 #[tokio::test]
@@ -104,6 +104,23 @@ async fn no_key_is_taken_for_a_slave_that_could_not_be_given_it() {
         assert_eq!(peer.insist_at(machine, KEYS, &sending([&random_key(32)])).await.status, 401);
     }
     assert_eq!(final_status(&alice, &capabilities).await, 200);
+}
+
+/// L673.
+#[tokio::test]
+async fn a_key_that_was_relayed_outlasts_a_narrowing_of_its_slaves_terms() {
+    let (peer, keys) = (Awkward::start(false, "").await, [(); 3].map(|()| random_key(32)));
+    let alice = peer.net.app("alice");
+    amend_application(&peer.net, "alice", |alice| alice.accept_single_path = true).await;
+    assert_eq!(peer.outcome(KEYS, &sending(&keys)).await, "relayed");
+    apply_with(&peer.net, "accept_single_path", "refuse_single_path");
+    assert_eq!(peer.insist_at(0, KEYS, &sending([&random_key(32)])).await.status, 401);
+    let by_skip = Request::get(&format!("/key/{}?remoteSystemID=zoe", keys[0].id.simple()));
+    assert_eq!(final_status(&alice, &by_skip).await, 200, "a relayed key is refused");
+    alice.collect("zoe", &keys[1]).await;
+    amend_application(&peer.net, "alice", |alice| alice.shielded = true).await;
+    alice.collect("zoe", &keys[2]).await;
+    assert_eq!(final_status(&alice, &Request::enc_keys("zoe", 1, 256)).await, 401);
 }
 
 /// L673. Only the gateway's active machine knows who has called release 0.4.0 by SKIP.

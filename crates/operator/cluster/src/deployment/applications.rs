@@ -118,7 +118,7 @@ impl Deployment {
             priority,
             shielded,
             refuse_single_path,
-            accept_single_path,
+            accept_single_path: accept_single_path && !refuse_single_path,
             short_keys,
             behind,
             version_4_ids,
@@ -220,6 +220,8 @@ fn with_terms(mut entry: Application, app: App, stamp: u64) -> Application {
         peers,
     } = app;
     set_recovery(&mut entry, recovery, stamp);
+    // Its masters are refused from now on, but may hold keys that it was to get.
+    let accept_single_path = accept_single_path || refuse_single_path && entry.accept_single_path;
     Application {
         name,
         priority,

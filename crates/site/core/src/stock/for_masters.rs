@@ -99,9 +99,16 @@ impl Stocks {
                 Replay::Wait(what)
             }
             unfinished => {
-                for (stock, ids) in unfinished.iter().filter(|_| !request.refuse_single_path) {
+                for (stock, ids) in unfinished.iter() {
                     let ledger = &mut self.common.ledger;
-                    ids.iter().for_each(|id| ledger.mark_if_in_doubt(env, (*stock, *id), &request.master));
+                    ids.iter().for_each(|id| {
+                        ledger.mark_if_in_doubt(
+                            env,
+                            (*stock, *id),
+                            &request.master,
+                            request.refuse_single_path,
+                        )
+                    });
                 }
                 self.common.ledger.replay(env, call, request)
             }

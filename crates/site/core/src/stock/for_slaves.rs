@@ -17,6 +17,7 @@ use super::forwarding::Word;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
+use crate::stock::ledger::HeldKey;
 use crate::wire::{KeyClaim, StockId};
 use crate::{CollectRequest, Denied, History, KeyId, Micros, Progress, Refusal, Served, WaitingFor};
 
@@ -86,7 +87,8 @@ impl Stocks {
         if held.stored.stage.is_closed_to(request.retry) {
             return Finding::Denied(Denied::NotFound);
         }
-        if held.stored.single_path && request.is_blind {
+        let misleads = |held: &HeldKey| held.stored.single_path && request.is_blind;
+        if misleads(held) {
             return Finding::Denied(Denied::SinglePath);
         }
         let is_settled = env.config.moves.of(&claim.slave).is_none_or(History::is_settled);
@@ -112,8 +114,12 @@ impl Stocks {
                 }
                 Word::Live { may_be_marked: false } => {}
             }
-        } else if !request.refuse_single_path {
-            self.common.ledger.mark_if_in_doubt(env, (place, untagged), &claim.master);
+        } else {
+            let ledger = &mut self.common.ledger;
+            ledger.mark_if_in_doubt(env, (place, untagged), &claim.master, request.refuse_single_path);
+            if ledger.get(place, untagged).is_some_and(misleads) {
+                return Finding::Denied(Denied::SinglePath);
+            }
         }
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }
@@ -162,6 +168,7 @@ impl Stocks {
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
     pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> (Served, Pending) {
         request.ids.iter().for_each(|id| self.common.seeker.call_off(id.untagged()));
+        self.common.ledger.learn_terms(env, request);
         let served = self.common.ledger.hand_over(env, request);
         self.common.seeker.on_handed_over(env, &request.ids);
         (served, env.journal.once_durable(()))

@@ -46,7 +46,7 @@ impl KeyService {
             Failure::Refused(reason) => self.refuse_across(config, &asker, reason),
             failure => failure.into(),
         };
-        let (gateway, route) = (self.gateway(), self.route_under(config, pair)?);
+        let (gateway, route) = (self.gateway(), self.route_under(config, pair, !asker.is_slave)?);
         if !call.shows_marks && !config.directory.find(&call.caller).is_some_and(|own| own.accept_single_path)
         {
             return Err(Rejection::Forbidden(UNMARKED.into()));

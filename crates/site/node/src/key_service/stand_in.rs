@@ -30,15 +30,21 @@ pub(super) type TrailQueue = OnceLock<mpsc::UnboundedSender<Entries>>;
 type Entries = (Vec<Event>, oneshot::Sender<()>);
 
 impl KeyService {
-    pub(super) fn route_under(&self, config: &Loaded, pair: Pair) -> Result<Route, Failure> {
+    /// A key keeps the terms on which it was relayed, so only a route `for_new_keys` must meet the present ones.
+    pub(super) fn route_under(
+        &self,
+        config: &Loaded,
+        pair: Pair,
+        for_new_keys: bool,
+    ) -> Result<Route, Failure> {
         let find = |name: &str| match self.find(config, name) {
             None => Err(Failure::Invalid(format!("no SAE is called {name:?}"))),
             Some(_) if !is_sae_id(name) => Err(Failure::Invalid(format!(
                 "{name:?} cannot cross a gateway: a name there is 1 to 64 characters of a URI"
             ))),
-            Some(end) if end.shielded || end.refuse_single_path => Err(Failure::Forbidden(format!(
-                "{name:?} demands shielding or two paths, which no key across a gateway has"
-            ))),
+            Some(end) if for_new_keys && (end.shielded || end.refuse_single_path) => Err(Failure::Forbidden(
+                format!("{name:?} demands shielding or two paths, which no key across a gateway has"),
+            )),
             Some(end) => Ok(end),
         };
         let may_pair = config.directory.may_pair(find(&pair.master)?, find(&pair.slave)?);
@@ -105,7 +111,7 @@ impl KeyService {
 impl Host for KeyService {
     fn route(&self, pair: Pair) -> Result<Route, Failure> {
         let config: Arc<Loaded> = self.config.borrow().clone();
-        self.route_under(&config, pair)
+        self.route_under(&config, pair, true)
     }
 
     fn whereabouts(&self, pair: Pair) -> Option<Route> {

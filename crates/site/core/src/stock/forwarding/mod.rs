@@ -485,10 +485,8 @@ pub(super) fn sight(
     } else if ledger.may_be_stale(env, stock, untagged) {
         None
     } else {
-        let is_picky = held.stored.refuses_single_path;
-        if !claim.refuse_single_path {
-            ledger.mark_if_in_doubt(env, (stock, untagged), &claim.master);
-        }
+        let is_picky = held.stored.refuses_single_path && stock.source == env.me();
+        ledger.mark_if_in_doubt(env, (stock, untagged), &claim.master, claim.refuse_single_path);
         let is_marked = ledger.get(stock, untagged)?.stored.single_path;
         // No recount asks the new home.
         ledger.leave_quota(stock, untagged);

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use super::{Accounts, HeldKey, Issued, Ledger};
 use crate::env::Env;
 use crate::wire::{AFTER_0_4, KeyClaim, Place, StockId};
-use crate::{KeyId, Micros, SECOND};
+use crate::{CollectRequest, KeyId, Micros, SECOND};
 
 /// By then the source has heard that most keys are finished.
 const TOLD_AFTER: Micros = 2 * SECOND;
@@ -58,25 +58,42 @@ impl Accounts {
     pub fn owner(&self, stock: StockId, untagged: KeyId) -> Option<KeyClaim> {
         let key = &self.get(stock, untagged)?.stored;
         let (Issued { id, master, slave, .. }, revoked) = (key.issued.clone()?, key.revoked);
-        Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })
+        Some(KeyClaim {
+            id,
+            master,
+            slave,
+            revoked,
+            retry: None,
+            refuse_single_path: key.refuses_single_path,
+        })
     }
 }
 
 impl Ledger {
     /// At the destination.
     pub fn on_owner(&mut self, env: &Env, stock: StockId, claim: KeyClaim) {
-        let KeyClaim { id, master, slave, revoked, .. } = claim;
+        let KeyClaim { id, master, slave, revoked, refuse_single_path, .. } = claim;
         let account = self.accounts.account(stock);
         let held = account.entries.get_mut(&id.untagged()).filter(|held| held.stored.issued.is_none());
         let Some(held) = held.filter(|_| master.len().max(slave.len()) <= MAX_NAME_BYTES) else { return };
         (held.stored.issued, held.stored.revoked) =
             (Some(Issued { id, master, slave, retry: None }), revoked);
+        held.stored.refuses_single_path = refuse_single_path;
         if held.stored.is_revoked(env) {
             account.first_expiry = 0;
         }
         match held.has_own_record {
             true => self.unstored.push((stock, id.untagged())),
             false => self.storage.touch((stock, id.untagged())),
+        }
+    }
+
+    /// A slave is about to be handed these keys, which names the owner of any whose source has yet to.
+    pub fn learn_terms(&mut self, env: &Env, request: &CollectRequest) {
+        for untagged in request.ids.iter().filter(|_| request.refuse_single_path).map(|id| id.untagged()) {
+            let held =
+                self.accounts.locate(env.me(), untagged).and_then(|stock| self.get_mut(stock, untagged));
+            held.into_iter().for_each(|held| held.stored.refuses_single_path |= held.stored.issued.is_none());
         }
     }
 
@@ -134,7 +151,8 @@ impl Ledger {
         };
         let is_awaited = stored.issued.is_none() && stored.key.is_some() && stored.stage.is_read();
         if is_awaited && is_short && stored.tag_key.confirms(&claim, claim.revoked) {
-            let KeyClaim { id, master, slave, revoked, .. } = claim;
+            let KeyClaim { id, master, slave, revoked, refuse_single_path, .. } = claim;
+            stored.refuses_single_path |= refuse_single_path;
             (stored.issued, stored.revoked) = (Some(Issued { id, master, slave, retry: None }), revoked);
             if stored.is_revoked(env) {
                 account.first_expiry = 0;

@@ -67,7 +67,7 @@ impl Common {
             && deed.call().is_some()
             && !deed.facts.refuses_single_path
         {
-            self.ledger.mark_if_in_doubt(env, (stock, untagged), &issued.master);
+            self.ledger.mark_if_in_doubt(env, (stock, untagged), &issued.master, false);
         }
         Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
     }

@@ -5,22 +5,27 @@
 
 use crate::KeyId;
 use crate::env::Env;
-use crate::stock::ledger::Ledger;
-use crate::wire::StockId;
+use crate::stock::ledger::{Ledger, State};
+use crate::wire::{AFTER_0_4, StockId};
 
 impl Ledger {
-    /// Call before a copy of this master's key leaves, unless its pair refuses one path.
+    /// Call before a copy of this master's key leaves. A pair that `refuses` one path may not have when it was issued.
     pub(in crate::stock) fn mark_if_in_doubt(
         &mut self,
         env: &mut Env,
         (stock, untagged): (StockId, KeyId),
         master: &str,
+        refuses: bool,
     ) {
         let Some(history) = env.config.moves.of(master) else { return };
         let Some(held) = self.get(stock, untagged).filter(|held| held.stored.key.is_some()) else { return };
         let (stored, ends) = (&held.stored, [stock.source, stock.destination]);
         let has_no_token = stock.source == env.me() && stored.issued.is_some() && stored.call().is_none();
+        // Release 0.4.0 tells no destination a key's terms. One that has come back with no owner has been judged by its source.
+        let was_laxer =
+            env.config.topology.allows(AFTER_0_4) && (stored.issued.is_some() || held.state == State::Loaded);
         let may_be_fetched = !has_no_token
+            && (!refuses || was_laxer)
             && !stored.refuses_single_path
             && !stock.grade.shielded
             && history.homes_since(stock.source, untagged.serial()).any(|home| !ends.contains(&home));

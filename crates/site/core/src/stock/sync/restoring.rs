@@ -283,7 +283,7 @@ impl Restoring {
             match issued.filter(|_| stock.source == cx.env.me()).map(|issued| issued.master.clone()) {
                 _ if route.second.is_none() => ledger.mark_single_path(cx.env, stock, id),
                 // A node that has lost its disk may have yet to hear that the master has gone.
-                Some(master) => ledger.mark_if_in_doubt(cx.env, (stock, id), &master),
+                Some(master) => ledger.mark_if_in_doubt(cx.env, (stock, id), &master, false),
                 None => {}
             }
         }
@@ -321,7 +321,7 @@ impl Restoring {
             Vec::from_iter(wanted.by_ref().map(|(id, _)| id).chain(rest).take(LOOK_AHEAD).copied());
         // All of those may be waiting for a second path.
         let hardy = wanted.filter(|(id, wish)| {
-            copy(ledger, shared, **id).is_some_and(|(_, key)| takes_one_path(key, **wish))
+            copy(ledger, shared, **id).is_some_and(|copy| takes_one_path(shared, copy, **wish))
         });
         next.extend(hardy.map(|(id, _)| *id).take(LOOK_AHEAD));
         let mut candidates = Vec::new();
@@ -336,7 +336,7 @@ impl Restoring {
                     id,
                     offset: self.arrived_bytes(id),
                     bytes: key.len() as u32 - self.arrived_bytes(id),
-                    takes_one_path: takes_one_path(stored, wish == Some(true)),
+                    takes_one_path: takes_one_path(shared, (stock, stored), wish == Some(true)),
                 }),
                 _ => _ = self.settle(id),
             }
@@ -345,9 +345,11 @@ impl Restoring {
     }
 }
 
-/// `is_wished` says whether a slave that waits for it would take it so.
-fn takes_one_path(key: &StoredKey, is_wished: bool) -> bool {
-    key.single_path || is_wished && !key.refuses_single_path
+/// `is_wished` says whether a slave that waits for it would take it so. A destination goes by that alone, so that wider
+/// terms can free a key that has only one path left.
+fn takes_one_path(shared: &Shared, (stock, key): (StockId, &StoredKey), is_wished: bool) -> bool {
+    let is_source = shared.channel.leads && stock.source == shared.id.source;
+    key.single_path || is_wished && !(is_source && key.refuses_single_path)
 }
 
 /// Whether a key that a slave waits for could go now, but only over one path.
