@@ -30,11 +30,13 @@ pub(super) struct Standing {
     /// and the next break the lineage again.
     ruling: Option<Pending<()>>,
     alarm_until: Micros,
+    /// When it last waited for its recorder alone, and so had asked the witnesses for no view.
+    pub held_up_at: Micros,
 }
 
 impl Standing {
     pub fn new(now: Micros) -> Self {
-        Self { lineage: None, base: Base::Awaited(now), ruling: None, alarm_until: 0 }
+        Self { lineage: None, base: Base::Awaited(now), ruling: None, alarm_until: 0, held_up_at: 0 }
     }
 
     /// Returns what becomes of the reserves, which the caller must apply before the next commit.
@@ -107,7 +109,8 @@ impl Standing {
     pub fn tick(&self, env: &mut Env) {
         let me = AlarmSubject::Node(env.me());
         env.set_alarm(AlarmKind::RolledBack, me, env.now < self.alarm_until);
-        env.set_alarm(AlarmKind::NoWitnesses, me, self.wait(env.now) >= SILENCE_ALARM_AFTER);
+        let for_witnesses = self.wait(env.now).min(env.now.saturating_sub(self.held_up_at));
+        env.set_alarm(AlarmKind::NoWitnesses, me, for_witnesses >= SILENCE_ALARM_AFTER);
     }
 
     /// Whether the witnesses and the peers have had their chance to thaw key.

@@ -81,6 +81,12 @@ impl Machine {
         let (is_serving, is_covered, now) = (self.is_serving(), self.is_covered(), self.parts.port.time());
         let awaits_admission = matches!(&self.state, State::Active(active) if !active.is_admitted());
         let awaits_recorder = self.parts.recall.silent(now).is_some();
+        if awaits_recorder
+            && self.parts.election.is_heard_since(0)
+            && let State::Active(active) = &mut self.state
+        {
+            active.node.iter_mut().for_each(|node| node.on_held_up_by_recorder(now));
+        }
         let (is_serving, is_overdue) =
             (is_serving && !awaits_recorder, self.parts.election.is_overdue(now) || awaits_recorder);
         let is_out = self.parts.is_out() || awaits_admission && is_overdue;
