@@ -72,11 +72,18 @@ async fn a_slaves_node_waits_for_a_dead_masters_node_and_for_no_other() {
     collect(&fleet, "bob", &key).await;
 }
 
-/// On a busy machine, `west` may have taken another witness for nearer.
-async fn record_at_east(fleet: &Fleet) {
-    let east = Some(fleet.report("east").await.id);
-    until("its recorder is `east`", async || fleet.report("west").await.status.machine.recorder == east)
-        .await;
+/// On a busy machine, `west` may have found `east` slow. It would then shun that for a minute, unless it is restarted.
+async fn record_at_east(fleet: &mut Fleet) {
+    let east = fleet.report("east").await.id;
+    until("its recorder is `east`", async || {
+        let status = fleet.report("west").await.status;
+        if status.ready && status.machine.recorder.is_some_and(|it| it != east) {
+            fleet.kill(&["west"]);
+            fleet.revive(&["west"]);
+        }
+        status.ready && status.machine.recorder == Some(east)
+    })
+    .await;
 }
 
 /// `west`'s is `east`, which it cannot reach.
@@ -100,7 +107,7 @@ async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
             is_cut.then(|| (to.into(), hole.local_addr().unwrap().to_string())).into_iter().collect();
         std::fs::write(path, settings.to_text().unwrap()).unwrap();
     };
-    record_at_east(&fleet).await;
+    record_at_east(&mut fleet).await;
     fleet.kill(&["west"]);
     fleet.admin(&format!("replace west --host {host}")).succeeds();
     [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, true));
@@ -290,7 +297,7 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() 
     for change in ["move alice --node north", "revoke carol"] {
         fleet.admin(change).succeeds();
     }
-    record_at_east(&fleet).await;
+    record_at_east(&mut fleet).await;
     fleet.kill(&["west", "east"]);
     fleet.install(&fleet.dir.clone(), "west");
     serve_without_recorder(&fleet).await;
@@ -308,7 +315,14 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() 
 
 #[tokio::test]
 async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_answered() {
-    let mut fleet = Fleet::start(&sites()).await;
+    // As a witness, `north` might be the recorder, and `west` would then wait for it (W2020).
+    let without_north = |dir: &std::path::Path| {
+        let path = dir.join("nodes/west/node.toml");
+        let mut settings = NodeSettings::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        settings.witnesses.retain(|it| it != "north");
+        std::fs::write(path, settings.to_text().unwrap()).unwrap();
+    };
+    let mut fleet = Fleet::start_after(&sites(), without_north).await;
     // A shielded key has a pad at both of its node's neighbours.
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
     let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
@@ -330,7 +344,7 @@ async fn a_node_that_waits_for_its_recorder_does_not_retire() {
     for name in ["alice", "carol"] {
         fleet.admin(&format!("move {name} --node north")).succeeds();
     }
-    record_at_east(&fleet).await;
+    record_at_east(&mut fleet).await;
     fleet.kill(&["west", "east"]);
     fleet.install(&fleet.dir.clone(), "west");
     until("it waits", async || fleet.report("west").await.status.machine.awaited_recorder.is_some()).await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keybraid_core::view::register::Verb;
 use keybraid_core::wire::{CheckMessage, MachineMessage, Message, Packet, RecorderMessage};
-use keybraid_core::{MILLISECOND, NodeId, Refusal, SECOND, Side};
+use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
@@ -217,6 +217,32 @@ fn a_restart_waits_for_its_recorder_or_an_operators_word_and_relays_meanwhile() 
         }
         assert_eq!(retry(&mut net, &with_token(1)).keys, keys.keys);
         assert_eq!(net.status(A).frozen_bytes, 0);
+    }
+}
+
+/// W2020.
+#[test]
+fn an_empty_disk_waits_for_no_witness_but_its_recorder_and_then_blames_no_other() {
+    for away in [R1, R2, R3, R4, B] {
+        let (mut net, recorder) = recorded();
+        net.kill(away, DiskFate::Kept);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(2 * SECOND);
+        assert_eq!(net.status(A).ready, away != recorder, "{away:?}");
+        net.wait(10 * SECOND);
+        assert_eq!(net.was_raised(AlarmKind::NoActive, AlarmSubject::Node(A)), away == recorder);
+        assert!(!net.was_raised(AlarmKind::NoWitnesses, AlarmSubject::Node(A)), "four of five answer");
+    }
+}
+
+#[test]
+fn a_restart_that_lacks_its_recorder_and_a_quorum_says_both() {
+    let (mut net, _) = recorded();
+    [R1, R2, R3, R4, B].into_iter().for_each(|witness| _ = net.kill(witness, DiskFate::Kept));
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(10 * SECOND);
+    for kind in [AlarmKind::NoActive, AlarmKind::NoWitnesses] {
+        assert!(net.was_raised(kind, AlarmSubject::Node(A)), "{kind:?}");
     }
 }
 
