@@ -1,6 +1,6 @@
-# L1200: a slave that drops a reply, and collects newer keys for a minute before it retries, loses that key
+# L1200: a slave that drops a reply, and collects newer keys for a minute or up to a quota before it retries, loses that key
 
-**Limit of the design.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. So does one that closes at once with its reply unread, with or without a token ([L1490](L1490.md)), and sooner past `quota_keys` such keys. After a late close, only the master's limit can take it ([K1481](K1481.md)). Retry first.
+**Limit of the design.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. So does one that closes at once with its reply unread, with or without a token ([L1490](L1490.md)), and sooner past twice `quota_keys` keys. After a late close, only the master's limit can take it ([K1481](K1481.md)). Retry first.
 
 **Found by** a model checking a record of clients against the promises.
 
@@ -19,4 +19,12 @@
 
 **A fix to try.** No node can tell this Bob from one who read the reply. To keep every such key for its lifetime would leave used keys on both disks for an hour, and fill the master's limit. So let a slave say which replies it has read, and finish its keys only then. Short of that, this is a limit of the design, which the README's table and the threat model now state.
 
-**Test.** `bugs/cases/l1200_pipelined_key_lasts_a_minute.py`.
+**After a close.** The node cannot tell these from a slave that read its reply either, since libraries and proxies close in order both ways.
+
+| Bob closes with his reply unread | His key lasts until | Keeping it longer would |
+|---|---|---|
+| Within 50 ms of the call | He has collected newer keys for a minute | Leave every key that `curl` fetches on both disks for its lifetime |
+| The same | He has closed on `quota_keys` newer ones, and collected as many again | Leave a fast pair's memory with no bound |
+| Later, as on a timeout | His master is at her limit, and he has 256 newer such keys | Refuse for good a master whose slave always closes late ([K1481](K1481.md)) |
+
+**Tests.** `bugs/cases/l1200_pipelined_key_lasts_a_minute.py`. Each row of that table has one in `crates/lab/sim/tests/scripted/delivery/closes.rs`, which also checks that the key lasts until just before its limit.

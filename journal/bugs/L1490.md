@@ -11,6 +11,8 @@ A node that wakes between the two takes the first for the request, replies, and 
 
 **Fix.** No close finishes a key: see [the decision](../decisions/lost-replies.md#a-close-is-no-evidence). A close that is so mistimed counts as prompt, so its key waits for a minute of newer ones.
 
+At first the quota of read keys took the oldest, whatever was known of it. Seed 3299834884335 so lost a dropped reply after 8 s, to newer keys that had been seen to be read. Keys that were only closed on now have a quota of their own.
+
 **Cost.** A second `curl` gets a marked repeat, and not 400. A slave that closes after each call leaves a minute of keys on both disks, and its last for its lifetime.
 
 **Tests.** `crates/lab/sim/tests/scripted/delivery/closes.rs`, and `a_reply_that_is_taken_and_closed_on_at_once_…` on real processes. The search's slaves now close too, with replies read and unread.

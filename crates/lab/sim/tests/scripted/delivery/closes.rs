@@ -1,5 +1,6 @@
 //! An orderly close is no evidence that a reply was read (L1490, L1482, K1481).
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{Denied, Limits, MILLISECOND, SECOND, Served};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate};
@@ -168,4 +169,58 @@ fn its_keys_also_make_room_for_the_masters_other_pairs() {
     }
     assert!(!is_on_a_disk(&mut net, &closed[7]));
     net.collect(&closing, &closed[9]).unwrap();
+}
+
+/// Seed 3299834884335 of the fault search.
+#[test]
+fn keys_that_were_seen_to_be_read_crowd_out_none_that_was_only_closed_on() {
+    for token in [None, Some(0)] {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 40, ..Limits::default() });
+        let pair = Pair::a_to_b().with(|request| (request.count, request.key_bytes) = (10, 16));
+        let dropped = net.ask(&pair).unwrap();
+        net.collect_with(&under(token, &pair), &dropped, Delivery::ClosedUnread { is_late: false });
+        let newer = Vec::from_iter((1..=20).map(|token| {
+            net.wait(SECOND);
+            let keys = net.ask(&pair).unwrap();
+            net.collect(&under(Some(token), &pair), &keys).unwrap();
+            keys
+        }));
+        assert!(!is_on_a_disk(&mut net, &newer[15]) && is_on_a_disk(&mut net, &newer[16]));
+        net.collect(&under(token, &pair), &dropped).expect("the key was lost");
+    }
+}
+
+/// The slave drops one reply, and collects newer keys before he asks again. After `harmless` rounds of those his key is
+/// still there. A second key, dropped with it, is gone after `more`.
+fn retry_after_newer_keys(limits: Limits, batch: u32, is_late: bool, [harmless, more]: [u64; 2]) {
+    let mut net = Net::warm_with(THREE_PATHS, limits);
+    let pair = Pair::a_to_b().with(|request| request.key_bytes = 16);
+    let newer = pair.clone().with(|request| request.count = batch);
+    let [early, late] = [(); 2].map(|()| {
+        let keys = net.ask(&pair).unwrap();
+        net.collect_with(&pair, &keys, Delivery::ClosedUnread { is_late });
+        keys
+    });
+    go_on_closing(&mut net, &newer, harmless, Delivery::Closed { is_late });
+    assert!(net.collect(&pair, &early).expect("a key went before its limit").possible_repeat);
+    go_on_closing(&mut net, &newer, more, Delivery::Closed { is_late });
+    net.wait(2 * SECOND);
+    assert_ne!(net.collect(&pair, &late).err(), Some(Denied::NotFound), "the key was lost");
+}
+
+#[test]
+fn a_reply_that_was_closed_on_unread_outlasts_a_minute_of_newer_keys() {
+    open_bug("L1200", "the key was lost", || retry_after_newer_keys(Limits::default(), 1, false, [59, 3]));
+}
+
+#[test]
+fn a_reply_that_was_closed_on_unread_outlasts_two_quotas_of_newer_ones() {
+    let limits = Limits { quota_keys: 40, ..Limits::default() };
+    open_bug("L1200", "the key was lost", || retry_after_newer_keys(limits, 2, false, [39, 1]));
+}
+
+#[test]
+fn a_reply_that_timed_out_outlasts_its_masters_limit() {
+    let limits = Limits { quota_keys: 40, ..Limits::default() };
+    open_bug("L1200", "the key was lost", || retry_after_newer_keys(limits, 10, true, [39, 3]));
 }

@@ -81,7 +81,7 @@ impl Strays {
 
     /// Its slave has read this key for the first time.
     pub(super) fn on_read(&mut self, env: &mut Env, key: &Issued) {
-        for (untagged, _) in self.read.on_read(env, key, false) {
+        for (untagged, _) in self.read.on_read(env, key, false, |_| false) {
             let claim = self.remove(env, untagged);
             self.finished.extend(claim.filter(|_| !planted::has(Bug::KeepStrays)));
         }

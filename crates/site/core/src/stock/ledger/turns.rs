@@ -66,9 +66,10 @@ impl<Value> Turns<Value> {
         self.len += 1;
     }
 
-    pub fn remove(&mut self, untagged: KeyId) {
-        let Some(at) = self.find(untagged) else { return };
-        (self.slots[at].value, self.len) = (None, self.len - 1);
+    pub fn remove(&mut self, untagged: KeyId) -> Option<Value> {
+        let at = self.find(untagged)?;
+        let value = self.slots[at].value.take();
+        self.len -= 1;
         self.out_of_order.remove(&untagged);
         while self.slots.pop_front_if(|slot| slot.value.is_none()).is_some() {
             self.first_turn += 1;
@@ -76,6 +77,7 @@ impl<Value> Turns<Value> {
         if self.slots.len() < self.slots.capacity() / 4 {
             self.slots.shrink_to(2 * self.slots.len());
         }
+        value
     }
 
     /// Each key from this turn on, with its own.
@@ -95,17 +97,18 @@ impl<Value> Turns<Value> {
         keys
     }
 
-    /// Closes the gaps if they are most of the queue. Returns what `turn` has then become.
-    pub fn pack(&mut self, turn: u64) -> u64 {
+    /// Closes the gaps if they are most of the queue. Returns what these turns have then become.
+    pub fn pack<const N: usize>(&mut self, turns: [u64; N]) -> [u64; N] {
         if self.slots.len() <= 2 * self.len + 16 {
-            return turn;
+            return turns;
         }
-        let (before, old) = (self.len - self.since_mut(turn).count(), std::mem::take(self));
+        let packed = turns.map(|turn| (self.len - self.since_mut(turn).count()) as u64);
+        let old = std::mem::take(self);
         old.slots
             .into_iter()
             .filter_map(|it| Some((it.untagged, it.value?)))
             .for_each(|(id, it)| self.push(id, it));
-        before as u64
+        packed
     }
 
     fn iter(&self) -> impl Iterator<Item = (KeyId, &Value)> {
@@ -161,7 +164,7 @@ mod tests {
                     turns.remove(id);
                 }
                 let middle = turns.since_mut(0).nth(list.len() / 2).map_or(u64::MAX, |(turn, ..)| turn);
-                let middle = turns.pack(middle);
+                let [middle] = turns.pack([middle]);
                 let from = |turns: &mut Turns<u64>, turn| Vec::from_iter(turns.since_mut(turn).map(|(_, id, at)| (id, *at)));
                 prop_assert_eq!(&from(&mut turns, middle), &list[list.len() / 2..]);
                 prop_assert_eq!(&from(&mut turns, 0), &list);
