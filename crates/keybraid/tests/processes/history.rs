@@ -1,9 +1,11 @@
 //! `keybraid report`, against what the clients themselves saw.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use keybraid_core::{MachineId, Refusal};
 use keybraid_etsi::{ApiError, ClientError, Key, Request};
+use keybraid_history::{Book, Span};
 use keybraid_model::LinkFault;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -198,4 +200,26 @@ async fn a_machines_death_is_in_the_report_for_as_long_as_it_lasted() {
     for event in [stopped, json!({ "detail": "no-cover: west" })] {
         assert!(rows(&report, "events", event).iter().any(is_the_death), "{report:#}");
     }
+}
+
+/// W1681 and L737. If its partner had no cover before, nothing but a machine's own record says when it died.
+#[tokio::test]
+async fn an_idle_machine_saves_each_sample() {
+    let net = Net::start(SMALL).await;
+    let (book, mut ends) = (net.layout().node("north").data().join("history.db"), BTreeSet::new());
+    // A report would make it save.
+    let saved_until = || {
+        let answer =
+            Book::reader(&book).and_then(|book| book.answer(Span { from: 0, until: u64::MAX })).ok()?;
+        answer.runs.values().flat_map(|run| &run.sheet.conditions).map(|it| it.1.until).max()
+    };
+    for saves in 1..=10 {
+        until("it has saved again", async || {
+            ends.extend(saved_until());
+            ends.len() >= saves
+        })
+        .await;
+    }
+    let gaps = ends.iter().zip(ends.iter().skip(1)).map(|(last, next)| next - last);
+    assert!(gaps.skip(5).min() < Some(2000), "{ends:?}");
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use keybraid_config::admin_api::STAND_ALONE_PATH;
+use keybraid_config::admin_api::{STAND_ALONE_PATH, STATUS_PATH};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
 
@@ -80,4 +80,26 @@ async fn a_trail_passes_only_once_its_witnesses_have_checked_it() {
     assert_fails(verify_export(&net, &[]), "witnesses have not checked this trail");
     net.restart("south");
     until("two witnesses of three have checked it", async || verify_export(&net, &[]).code == Some(0)).await;
+}
+
+/// W1263. The order has just had a note, so the refusal would share the next, 2 s later.
+#[tokio::test]
+async fn an_event_that_was_read_is_not_lost_unseen() {
+    let (mut net, copy) = (Net::start(SMALL).await, Scratch::new());
+    let (data, copy) = (net.layout().node("west").data(), copy.path().join("data"));
+    verify(&net).succeeds();
+    let (operator, west) = (net.cluster.operator().unwrap(), MachineId::first(net.id("west")));
+    operator.call_machine(west, &Request::post(STAND_ALONE_PATH, b"false".to_vec())).await.unwrap();
+    net.cluster.pause(west).unwrap();
+    copy_folder(&data, &copy);
+    net.cluster.resume(west).unwrap();
+    assert_eq!(net.app("alice").send(&Request::get(STATUS_PATH)).await.unwrap().status, 401);
+    let query = "audit query --node west --events refused";
+    until("the refusal is in the trail", async || net.run(query).stdout.contains("alice")).await;
+    net.kill("west");
+    fs::remove_dir_all(&data).unwrap();
+    copy_folder(&copy, &data);
+    net.restart("west");
+    net.status("west").await;
+    assert_fails(verify(&net), "records a start from an old disk");
 }

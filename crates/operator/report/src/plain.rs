@@ -13,6 +13,7 @@ pub fn heading(name: &str) -> String {
         "links" => "scarce links",
         "keys" => "keys issued",
         "unseen" => "keys that no master got",
+        "in_doubt" => "counts may be off by",
         "available_percent" => "available, %",
         "down_s" => "seconds down",
         "record_begins" => "record begins",

@@ -108,8 +108,8 @@ impl Site {
         Some(down)
     }
 
-    /// When one machine recorded nothing, and the other served without cover. An idle machine saves seldom, so the
-    /// end of its own record does not say when it stopped.
+    /// When one machine recorded nothing, and the other served without cover. Its own record alone may end early,
+    /// with a lost disk or power.
     fn stopped(&self, machine: &Name, period: Span) -> Vec<Span> {
         let (own, others): (Vec<_>, Vec<_>) = self.sheets().partition(|sheet| sheet.machine == *machine);
         let running = own.iter().flat_map(|sheet| &sheet.conditions).map(|(_, span)| *span);

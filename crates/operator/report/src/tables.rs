@@ -26,15 +26,15 @@ fn group(Group { name, used }: &Group) -> Vec<String> {
     [vec![name.to_string()], cells(*used)].concat()
 }
 
-fn with_unseen(row: Vec<String>, used: Use) -> Vec<String> {
-    [row, vec![used.totals.unseen.to_string()]].concat()
+fn with_last_counts(row: Vec<String>, used: Use) -> Vec<String> {
+    [row, vec![used.totals.unseen.to_string(), used.totals.in_doubt.to_string()]].concat()
 }
 
 impl Report {
     pub(crate) fn tables(&self) -> [Table; 7] {
         let sites = self.sites.iter().map(|it| {
             let times = vec![or_unknown(it.down_s), or_unknown(it.record_begins)];
-            with_unseen([group(&it.group), times].concat(), it.group.used)
+            with_last_counts([group(&it.group), times].concat(), it.group.used)
         });
         let waits = self.sites.iter().flat_map(|site| {
             let served = [("enc_keys", site.enc_keys), ("dec_keys", site.dec_keys)].into_iter();
@@ -48,7 +48,10 @@ impl Report {
             })
         });
         let pairs = self.pairs.iter().map(|it| {
-            with_unseen([vec![it.master.to_string(), it.slave.to_string()], cells(it.used)].concat(), it.used)
+            with_last_counts(
+                [vec![it.master.to_string(), it.slave.to_string()], cells(it.used)].concat(),
+                it.used,
+            )
         });
         let episodes = self.episodes.iter().map(|it| {
             let links = Vec::from_iter(it.links.iter().flatten().map(|ends| ends.join(" to "))).join("; ");
@@ -65,18 +68,19 @@ impl Report {
                 it.detail.clone(),
             ]
         });
-        let groups = |groups: &[Group]| groups.iter().map(|it| with_unseen(group(it), it.used)).collect();
+        let groups =
+            |groups: &[Group]| groups.iter().map(|it| with_last_counts(group(it), it.used)).collect();
         let table = |index: usize, columns: &[&[&'static str]], rows| Table {
             name: TABLES[index],
             columns: columns.concat(),
             rows,
         };
         [
-            table(0, &[&["class"], &USE, &["unseen"]], groups(&self.classes)),
-            table(1, &[&["site"], &USE, &["down_s", "record_begins", "unseen"]], sites.collect()),
+            table(0, &[&["class"], &USE, &["unseen", "in_doubt"]], groups(&self.classes)),
+            table(1, &[&["site"], &USE, &["down_s", "record_begins", "unseen", "in_doubt"]], sites.collect()),
             table(2, &[&["site", "call", "p50_ms", "p99_ms", "p999_ms", "over_200_ms"]], waits.collect()),
-            table(3, &[&["application"], &USE, &["unseen"]], groups(&self.applications)),
-            table(4, &[&["master", "slave"], &USE, &["unseen"]], pairs.collect()),
+            table(3, &[&["application"], &USE, &["unseen", "in_doubt"]], groups(&self.applications)),
+            table(4, &[&["master", "slave"], &USE, &["unseen", "in_doubt"]], pairs.collect()),
             table(
                 5,
                 &[&["from", "until", "master", "slave", "class", "caller", "calls", "reason", "links"]],

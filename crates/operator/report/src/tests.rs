@@ -163,7 +163,7 @@ fn a_name_stays_text_in_every_form() {
         .unwrap();
     let [text, csv, html] = [text, csv, html].map(|bytes| String::from_utf8(bytes).unwrap());
     assert!(text.contains("=1,<b>\\u{1b}") && html.contains("=1,&lt;b&gt;"));
-    assert_eq!(csv.lines().nth(1), Some("\"'=1,<b>\u{1b}\",bob,0,0,0,2,100.0000,0"));
+    assert_eq!(csv.lines().nth(1), Some("\"'=1,<b>\u{1b}\",bob,0,0,0,2,100.0000,0,0"));
     assert!(
         report.tables().iter().all(|table| table.rows.iter().all(|row| row.len() == table.columns.len()))
     );

@@ -179,6 +179,10 @@ pub enum Counted {
     TakenBack,
     /// It has ended, and its master never got it.
     Unseen,
+    /// Only a machine that is out of reach could say whether one of these counts is right, or is owed.
+    Doubted,
+    /// It has said so.
+    Settled,
 }
 
 #[derive(Debug)]

@@ -31,10 +31,11 @@ impl Page {
         let mut packer = zstd::bulk::Compressor::new(1)?;
         packer.include_checksum(true)?;
         let mut rest = sheet.clone();
-        let unseen = rest.totals.iter().map(|(_, totals)| totals.unseen).enumerate();
-        let unseen = unseen.filter(|(_, keys)| *keys > 0).collect();
+        let column = |of: fn(&Totals) -> u64| {
+            sheet.totals.iter().map(|(_, totals)| of(totals)).enumerate().filter(|it| it.1 > 0).collect()
+        };
         let rows = Vec::from_iter(rest.totals.drain(..).map(to_row));
-        let rest = Rest { sheet: rest, unseen };
+        let rest = Rest { sheet: rest, unseen: column(|it| it.unseen), in_doubt: column(|it| it.in_doubt) };
         let bytes = [postcard::to_stdvec(&rows)?, serde_json::to_vec(&rest)?].concat();
         Ok(Self { head, bytes: packer.compress(&bytes)? })
     }
@@ -51,6 +52,8 @@ struct Rest {
     /// By row.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unseen: Vec<(usize, u64)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    in_doubt: Vec<(usize, u64)>,
 }
 
 fn to_row((pair, totals): (Pair, Totals)) -> TotalsRow {
@@ -63,17 +66,20 @@ fn from_row(row: TotalsRow) -> (Pair, Totals) {
     let ([master, slave], class, shielded, sites, [keys, bits, collected, refused, unmet_bits]) = row;
     (
         Pair { master, slave, class, shielded, sites },
-        Totals { keys, bits, collected, refused, unmet_bits, unseen: 0 },
+        Totals { keys, bits, collected, refused, unmet_bits, ..Totals::default() },
     )
 }
 
 fn unpack(bytes: &[u8]) -> Option<Sheet> {
     let bytes = zstd::decode_all(bytes).ok()?;
     let (rows, rest) = postcard::take_from_bytes::<Vec<TotalsRow>>(&bytes).ok()?;
-    let Rest { sheet, unseen } = serde_json::from_slice(rest).ok()?;
+    let Rest { sheet, unseen, in_doubt } = serde_json::from_slice(rest).ok()?;
     let mut totals = Vec::from_iter(rows.into_iter().map(from_row));
     for (row, keys) in unseen {
         totals.get_mut(row)?.1.unseen = keys;
+    }
+    for (row, keys) in in_doubt {
+        totals.get_mut(row)?.1.in_doubt = keys;
     }
     Some(Sheet { totals, ..sheet })
 }
@@ -147,6 +153,18 @@ impl Book {
         let find = "SELECT hour, run, version, bytes FROM sheets WHERE hour = ? AND run = ?";
         let page = |row: &Row| Ok(Page { head: head(row)?, bytes: row.get(3)? });
         Ok(self.db.query_row(find, params![of.hour, of.run], page).optional()?)
+    }
+
+    /// Those of the machine's last sample. Ask before a run puts anything, when only a few of its partner's sheets are later.
+    pub fn last_clocks(&self, machine: &str) -> Result<Option<Clocks>> {
+        let mut query = self.db.prepare("SELECT bytes FROM sheets ORDER BY change DESC")?;
+        let mut rows = query.query([])?;
+        while let Some(row) = rows.next()? {
+            if let Some(own) = unpack(row.get_ref(0)?.as_blob()?).filter(|it| it.machine == machine) {
+                return Ok(own.clocks);
+            }
+        }
+        Ok(None)
     }
 
     /// For a sheet that this machine has just made.

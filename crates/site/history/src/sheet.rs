@@ -51,6 +51,24 @@ impl Span {
     }
 }
 
+/// What a machine's two clocks showed at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    pub now: Millis,
+    /// Nobody can set it, and it runs on while the process is paused or stopped, or the machine asleep.
+    pub since_boot: Millis,
+    /// Names that boot.
+    pub boot: Name,
+}
+
+impl Clocks {
+    /// The time that the clock has been put forward over. After a boot, that looks just like time with no power.
+    pub(crate) fn jump_since(&self, earlier: &Self) -> Option<Span> {
+        let passed = self.since_boot.checked_sub(earlier.since_boot).filter(|_| self.boot == earlier.boot)?;
+        Some(Span { from: earlier.now + passed, until: self.now }).filter(|it| it.length() >= SAMPLE_EVERY)
+    }
+}
+
 /// With its class and sites, so it has a line for each that it has had.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pair {
@@ -78,6 +96,9 @@ pub struct Totals {
     /// Issued keys that have ended without reaching the master.
     #[serde(default)]
     pub unseen: u64,
+    /// The most by which `keys`, `collected` or `unseen` is off, since only a machine that was out of reach could tell.
+    #[serde(default)]
+    pub in_doubt: u64,
 }
 
 impl Totals {
@@ -96,6 +117,7 @@ impl std::ops::AddAssign for Totals {
         self.refused += other.refused;
         self.unmet_bits += other.unmet_bits;
         self.unseen += other.unseen;
+        self.in_doubt += other.in_doubt;
     }
 }
 
@@ -165,6 +187,9 @@ pub struct Sheet {
     /// The times that the clock jumped over, each in the hour that it came to. They never passed, or the machine's host had paused it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub jumps: Vec<Span>,
+    /// At its last sample, for the machine's next run to compare.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clocks: Option<Clocks>,
     /// Of the masters' and the slaves' calls that it has served.
     #[serde(default, skip_serializing_if = "is_default")]
     pub waits: [Counts; 2],

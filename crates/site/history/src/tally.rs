@@ -13,8 +13,6 @@ const MAX_EPISODES: usize = 10_000;
 const MAX_CONDITIONS: usize = 10_000;
 /// The emptiest links take turns in a wide shortage. One that is scarce again this soon has been so throughout.
 const STAYS_SCARCE: Millis = 30_000;
-/// A sheet that has only grown older is saved this often.
-const IDLE_SAVE_EVERY: Millis = 30_000;
 /// Past hours wait for the disk, up to so many.
 const MAX_UNSAVED: usize = 48;
 
@@ -52,16 +50,14 @@ pub struct Tally {
     /// What held at the last sample, and where this hour's sheet has it.
     holding: BTreeMap<Condition, Option<usize>>,
     sampled_at: Millis,
-    /// What the clock last showed, and the time since boot then.
-    clocks: Option<(Millis, Millis)>,
-    /// Since the sheets were last taken.
-    samples: Millis,
-    has_news: bool,
+    /// At the start, and at the last sample.
+    clocks: [Clocks; 2],
     unsaved: Vec<(Head, Sheet)>,
 }
 
 impl Tally {
-    pub fn new(machine: Name, run: i64, now: Millis) -> Self {
+    pub fn new(machine: Name, run: i64, clocks: Clocks) -> Self {
+        let now = clocks.now;
         Self {
             head: Head { hour: (now / HOUR) as u32, run, version: 0 },
             sheet: Sheet { machine, ..Sheet::default() },
@@ -71,9 +67,7 @@ impl Tally {
             overcounted: HashMap::new(),
             holding: BTreeMap::new(),
             sampled_at: now,
-            clocks: None,
-            samples: 0,
-            has_news: false,
+            clocks: [clocks.clone(), clocks],
             unsaved: Vec::new(),
         }
     }
@@ -118,6 +112,13 @@ impl Tally {
     pub fn unseen(&mut self, now: Millis, names: &Names, describe: impl FnOnce() -> Pair) {
         let Some(row) = self.row(now, names, describe) else { return };
         self.sheet.totals[row].1.unseen += 1;
+    }
+
+    /// One more of the pair's counts is in doubt, or one fewer. A past hour's doubt stays.
+    pub fn doubt(&mut self, now: Millis, names: &Names, is_more: bool, describe: impl FnOnce() -> Pair) {
+        let Some(row) = self.row(now, names, describe) else { return };
+        let in_doubt = &mut self.sheet.totals[row].1.in_doubt;
+        *in_doubt = in_doubt.saturating_add_signed(if is_more { 1 } else { -1 });
     }
 
     /// The node's other machine counts that key, but it ends an episode here too.
@@ -174,17 +175,22 @@ impl Tally {
         });
     }
 
-    /// Call with each sample. Nobody can set `since_boot`, and it runs on while the process is paused or the machine asleep.
-    pub fn compare_clocks(&mut self, now: Millis, since_boot: Millis) {
-        let Some((then, booted_then)) = self.clocks.replace((now, since_boot)) else { return };
-        let jump = Span { from: then + since_boot.saturating_sub(booted_then), until: now };
-        if jump.length() >= SAMPLE_EVERY {
-            self.turn_to(now);
-            self.has_news = true;
-            match self.sheet.jumps.len() < MAX_CONDITIONS {
-                true => self.sheet.jumps.push(jump),
-                false => self.sheet.left_out += 1,
-            }
+    /// Call with each sample.
+    pub fn compare_clocks(&mut self, clocks: Clocks) {
+        self.turn_to(clocks.now);
+        self.note_jump(clocks.jump_since(&self.clocks[1]));
+        self.clocks[1] = clocks;
+    }
+
+    /// Call once, with the clocks of the machine's last run.
+    pub fn follow(&mut self, last: &Clocks) {
+        self.note_jump(self.clocks[0].jump_since(last));
+    }
+
+    fn note_jump(&mut self, jump: Option<Span>) {
+        match self.sheet.jumps.len() < MAX_CONDITIONS {
+            true => self.sheet.jumps.extend(jump),
+            false => self.sheet.left_out += u64::from(jump.is_some()),
         }
     }
 
@@ -194,7 +200,6 @@ impl Tally {
         let last = std::mem::replace(&mut self.sampled_at, now);
         let mut held = std::mem::take(&mut self.holding);
         held.retain(|_, _| now.abs_diff(last) <= LONGEST_SILENCE);
-        self.samples += 1;
         if !conditions.contains(&Condition::Serving) {
             self.episodes.values_mut().flatten().for_each(|latest| latest.is_served = true);
         }
@@ -213,7 +218,6 @@ impl Tally {
                     continue;
                 }
                 earlier => {
-                    self.has_news = true;
                     listed.push((condition.clone(), Span::at(earlier.map_or(now, |_| last))));
                     listed.len() - 1
                 }
@@ -221,7 +225,6 @@ impl Tally {
             listed[index].1.cover(Span::at(now));
             self.holding.insert(condition, Some(index));
         }
-        self.has_news |= !held.is_empty();
         self.holding.extend(held.into_iter().filter(|(condition, index)| {
             matches!(condition, Condition::Scarce { .. })
                 && index.is_some_and(|index| listed[index].1.touches(Span::at(now), STAYS_SCARCE))
@@ -246,7 +249,6 @@ impl Tally {
     /// Masters' and slaves' calls have been served.
     pub fn waited(&mut self, now: Millis, waits: &[Counts; 2]) {
         self.turn_to(now);
-        self.has_news |= *waits != <[Counts; 2]>::default();
         self.sheet.add_waits(waits);
     }
 
@@ -254,14 +256,9 @@ impl Tally {
         self.sheet.left_out += count;
     }
 
-    /// Whether to save now.
-    pub fn is_due(&self) -> bool {
-        self.has_news || self.samples * SAMPLE_EVERY >= IDLE_SAVE_EVERY
-    }
-
     /// The sheets to save. Past hours' come again until they are [`saved`](Self::saved).
     pub fn sheets(&mut self) -> Vec<(Head, Sheet)> {
-        (self.samples, self.has_news) = (0, false);
+        self.sheet.clocks = Some(self.clocks[1].clone());
         self.head.version += 1;
         self.unsaved.iter().cloned().chain([(self.head, self.sheet.clone())]).collect()
     }
@@ -272,7 +269,6 @@ impl Tally {
 
     fn row(&mut self, now: Millis, names: &Names, describe: impl FnOnce() -> Pair) -> Option<usize> {
         self.turn_to(now);
-        self.has_news = true;
         if let Some(row) = self.rows.get(names) {
             return Some(*row);
         }
@@ -318,6 +314,14 @@ impl Tally {
 mod tests {
     use super::*;
 
+    fn clocks(now: Millis, since_boot: Millis) -> Clocks {
+        Clocks { now, since_boot, boot: "first".into() }
+    }
+
+    fn tally() -> Tally {
+        Tally::new("west".into(), 1, clocks(0, 50))
+    }
+
     fn pair(master: &str) -> Pair {
         let sites = ["west".into(), "east".into()];
         Pair { master: master.into(), slave: "bob".into(), class: Default::default(), shielded: false, sites }
@@ -338,7 +342,7 @@ mod tests {
 
     #[test]
     fn an_episode_ends_when_its_side_has_been_served_for_a_while_or_gives_up() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         refuse(&mut tally, 0, "alice");
         serve(&mut tally, 1, true);
         refuse(&mut tally, 60_000, "alice");
@@ -360,7 +364,7 @@ mod tests {
     #[test]
     fn a_collection_that_is_taken_back_counts_once_even_as_the_hour_turns() {
         for later in [2, HOUR] {
-            let mut tally = Tally::new("west".into(), 1, 0);
+            let mut tally = tally();
             serve(&mut tally, 1, true);
             tally.taken_back(later, &["alice".into(), "bob".into()], || pair("alice"));
             (0..2).for_each(|_| serve(&mut tally, later, true));
@@ -371,7 +375,7 @@ mod tests {
     /// W730.
     #[test]
     fn a_machine_that_does_not_serve_cannot_say_that_a_pair_went_without() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         refuse(&mut tally, 0, "alice");
         tally.sample(1000, [].into());
         refuse(&mut tally, 20_000, "alice");
@@ -382,7 +386,7 @@ mod tests {
     #[test]
     fn a_shortage_lacks_what_was_asked_for_whatever_the_batches_and_retries() {
         for (keys, tries) in [(1, 1), (64, 1), (1, 15)] {
-            let (mut tally, names) = (Tally::new("west".into(), 1, 0), ["alice".into(), "bob".into()]);
+            let (mut tally, names) = (tally(), ["alice".into(), "bob".into()]);
             for now in (0..200_000).step_by(200) {
                 tally.sample(now, [Condition::Serving].into());
                 let refusal = (Refusal::Shortage, keys * 256);
@@ -403,7 +407,7 @@ mod tests {
     /// W722.
     #[test]
     fn a_sheet_says_from_when_a_pair_had_its_sites() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         [7, HOUR + 7].into_iter().for_each(|now| serve(&mut tally, now, false));
         tally.describe_again(HOUR + 9, |_| Pair { sites: ["south".into(), "east".into()], ..pair("alice") });
         let stays = tally.sheets().into_iter().flat_map(|(head, sheet)| sheet.stays(head.hour));
@@ -413,7 +417,7 @@ mod tests {
 
     #[test]
     fn an_hour_waits_until_its_last_version_is_saved() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         refuse(&mut tally, HOUR - 30_000, "alice");
         let (early, _) = tally.sheets()[0];
         refuse(&mut tally, HOUR + 30_000, "alice");
@@ -426,7 +430,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_goes_back_overwrites_no_sheet() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         [0, HOUR, 0, HOUR].into_iter().for_each(|now| serve(&mut tally, now, false));
         assert_eq!(BTreeSet::from_iter(tally.sheets().iter().map(|(it, _)| (it.hour, it.run))).len(), 4);
     }
@@ -434,19 +438,32 @@ mod tests {
     /// W1262.
     #[test]
     fn a_jump_of_the_clock_is_noted_and_a_pause_is_not() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         for (now, since_boot) in
             [(0, 50), (1010, 1050), (HOUR, HOUR + 40), (3 * HOUR, HOUR + 1040), (0, HOUR + 2040)]
         {
-            tally.compare_clocks(now, since_boot);
+            tally.compare_clocks(clocks(now, since_boot));
         }
         let jumps = tally.sheets().into_iter().flat_map(|(_, sheet)| sheet.jumps);
         assert_eq!(Vec::from_iter(jumps), [Span { from: HOUR + 1000, until: 3 * HOUR }]);
     }
 
+    /// W1262.
+    #[test]
+    fn a_jump_between_two_runs_is_noted_and_the_time_stopped_is_not() {
+        let jumps = |start: Clocks| {
+            let mut next = Tally::new("west".into(), 2, start);
+            next.follow(tally().sheets()[0].1.clocks.as_ref().unwrap());
+            next.sheets().remove(0).1.jumps
+        };
+        assert_eq!(jumps(clocks(HOUR, 9050)), [Span { from: 9000, until: HOUR }]);
+        assert_eq!(jumps(clocks(HOUR, HOUR + 50)), []);
+        assert_eq!(jumps(Clocks { boot: "second".into(), ..clocks(HOUR, 9050) }), []);
+    }
+
     #[test]
     fn a_pause_breaks_a_condition_and_a_new_hour_leaves_no_gap() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         for now in [0, 1000, 9000, HOUR - 500, HOUR + 500] {
             tally.sample(now, [Condition::Serving].into());
         }
@@ -457,24 +474,9 @@ mod tests {
         );
     }
 
-    /// L737.
-    #[test]
-    fn news_is_saved_at_once_however_long_the_sheet_but_an_idle_one_seldom() {
-        let saves_in_a_minute = |pairs: u32| {
-            let mut tally = Tally::new("west".into(), 1, 0);
-            let is_saved = |now: &Millis| {
-                (0..pairs).for_each(|n| refuse(&mut tally, *now, &n.to_string()));
-                tally.sample(*now, [Condition::Serving].into());
-                tally.is_due().then(|| tally.sheets()).is_some()
-            };
-            (0..60_000).step_by(1000).filter(is_saved).count()
-        };
-        assert_eq!([0, 500, 5000].map(saves_in_a_minute), [2, 60, 60]);
-    }
-
     #[test]
     fn links_that_are_scarce_by_turns_leave_room_for_a_change_of_role() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         let scarce = |n: u64| Condition::Scarce { site: n.to_string().into(), link: Default::default() };
         (0..100).for_each(|s| tally.sample(s * 1000, (0..500).map(|n| scarce(n * 4 + s % 4)).collect()));
         assert_eq!((tally.sheet.conditions.len(), tally.sheet.left_out), (2000, 0));
@@ -485,7 +487,7 @@ mod tests {
 
     #[test]
     fn a_flood_is_bounded_and_every_call_is_still_counted() {
-        let mut tally = Tally::new("west".into(), 1, 0);
+        let mut tally = tally();
         let masters = Vec::from_iter((0..100).map(|n| n.to_string()));
         for (round, master) in (0..500).flat_map(|round| masters.iter().map(move |it| (round, it))) {
             refuse(&mut tally, round * 6000, master);

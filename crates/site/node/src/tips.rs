@@ -1,7 +1,7 @@
 //! Has a machine's witnesses keep the [`Tip`] of its audit trail, and keeps theirs. A trail that has lost one records that.
 //!
-//! A tip is noted at each start, before an operator's order takes effect, and soon after any other event. A run is
-//! **witnessed** once most of the witnesses' machines have checked its trail. An export that comes sooner says so.
+//! A tip is noted at each start, before an operator's order takes effect or a reader gets an event, and soon after
+//! any other event. A run is **witnessed** once most of the witnesses' machines have checked its trail. An export that comes sooner says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,7 +31,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(30);
 const REPEAT_EVERY: Duration = Duration::from_secs(600);
 /// An order or a reader waits no longer. `take-over` is for just when the witnesses do not answer.
 const WAIT_LIMIT: Duration = Duration::from_secs(1);
-/// So that each page of a long export does not wait again.
+/// So that each page of a long export does not wait in vain again.
 const READERS_WAIT_EVERY: Duration = Duration::from_secs(3);
 
 /// The machines that are to keep this one's tip, each with whether it counts. A former witness is asked once in each run.
@@ -59,7 +59,7 @@ impl Progress {
 
 #[derive(Default)]
 struct Readers {
-    waited_at: Option<Instant>,
+    gave_up_at: Option<Instant>,
     /// The trail says that this run is not witnessed.
     are_warned: bool,
 }
@@ -104,11 +104,24 @@ impl Tips {
             progress.is_in_force && !progress.is_witnessed
         };
         let mut readers = self.readers.lock().await;
-        if is_in_doubt() && readers.waited_at.is_none_or(|at| at.elapsed() >= READERS_WAIT_EVERY) {
-            self.note_now().await;
-            readers.waited_at = Some(Instant::now());
+        if is_in_doubt() {
+            self.wait_for_reader(&mut readers, 0).await;
         }
         self.warn(&mut readers, is_in_doubt()).await
+    }
+
+    /// Call before what was read is sent, so that no old disk can take back unseen an event that someone has had.
+    pub async fn after_reading(&self) {
+        let (events, mut readers) = (*self.events.borrow(), self.readers.lock().await);
+        self.wait_for_reader(&mut readers, events).await;
+    }
+
+    async fn wait_for_reader(&self, readers: &mut Readers, events: u64) {
+        let is_done = || self.progress.borrow().is_done(events);
+        if !is_done() && readers.gave_up_at.is_none_or(|at| at.elapsed() >= READERS_WAIT_EVERY) {
+            self.note_now().await;
+            readers.gave_up_at = (!is_done()).then(Instant::now);
+        }
     }
 
     async fn withdraw_warning(self) -> Result<()> {

@@ -133,6 +133,18 @@ impl World {
         }
     }
 
+    /// How a master's call has ended at a gateway, after its node had answered it.
+    pub fn report_export(
+        &mut self,
+        node: NodeId,
+        keys: &keybraid_core::Served,
+        export: keybraid_core::Export,
+    ) {
+        let process = self.process(self.host_of(node.into())).expect("it is running");
+        let ids = keys.keys.iter().map(|(id, _)| *id).collect();
+        self.give(LOCAL_DELAY, process, Input::Replied { ids, progress: Progress::Abroad(export) });
+    }
+
     /// The application's next call goes to this machine first.
     pub fn steer(&mut self, request: &Request, side: Side) {
         self.calls.favourites.insert(request.caller().clone(), side);

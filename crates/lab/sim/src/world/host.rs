@@ -658,6 +658,8 @@ impl World {
                 Counted::Collected => self.given[1] += 1,
                 Counted::TakenBack => self.given[1] = self.given[1].wrapping_sub(1),
                 Counted::Unseen => self.unseen += 1,
+                Counted::Doubted => self.in_doubt += 1,
+                Counted::Settled => self.in_doubt = self.in_doubt.saturating_sub(1),
             },
             Output::Draw { peer, sizes } => self.draw(process, peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.fetch(process, peer, device, block, &ids),

@@ -138,6 +138,8 @@ pub struct World {
     pub given: [u64; 2],
     /// Those of the first that have ended without reaching their masters.
     pub unseen: u64,
+    /// The most by which histories say that any of these is off.
+    pub in_doubt: u64,
     rng: ChaCha8Rng,
     hosts: Vec<Host>,
     /// The nodes that have a standby.
@@ -190,6 +192,7 @@ impl World {
             notices: VecDeque::new(),
             given: [0; 2],
             unseen: 0,
+            in_doubt: 0,
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
             paired: Arc::new(network.node_ids().filter(|node| network.node(*node).standby).collect()),

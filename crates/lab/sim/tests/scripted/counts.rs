@@ -1,6 +1,6 @@
 //! What the nodes count for `report`.
 
-use keybraid_core::{MILLISECOND, SECOND, Side};
+use keybraid_core::{Export, MILLISECOND, SECOND, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
 
@@ -101,6 +101,7 @@ fn a_takeover_counts_each_key_once() {
             }
             net.wait(SECOND);
             assert_eq!(net.world().given, [u64::from(round) + 1; 2], "{strike:?} after {round} ms");
+            assert_eq!(net.world().in_doubt, 0, "{strike:?} after {round} ms");
         }
     }
 }
@@ -125,5 +126,69 @@ fn a_slave_that_asks_again_after_a_move_or_a_lost_disk_is_counted_once() {
         assert!(net.collect_within(15 * SECOND, &pair, &keys).possible_repeat);
         net.wait(SECOND);
         assert_eq!(net.world().given, [1, 1], "moves: {moves}");
+        assert_eq!(net.world().in_doubt, 0, "moves: {moves}");
+    }
+}
+
+/// W1264. The machine that has lost the node restarts before it can hear which of its commits its successor has.
+#[test]
+fn counts_that_go_with_a_deposed_machine_are_in_doubt() {
+    let (mut net, plain, mut lost) = (Net::warm(), Pair::a_to_b(), 0);
+    net.world().add_standby(A);
+    net.rekey_for(2 * SECOND, &plain);
+    for side in [Side::First, Side::Second] {
+        net.begin(Fault::SlowDisk { node: A, sync_time: 10 * MILLISECOND }.at(Which::Side(side)));
+    }
+    net.wait(3 * SECOND);
+    for round in 0..16 {
+        (net.world().given, net.world().in_doubt) = ([0, 0], 0);
+        let pair = Pair::a_to_b().with(|it| it.retry = Some([round; 16]));
+        let (call, side) = (net.begin_asking(&pair), net.status(A).machine.side);
+        net.wait(u64::from(round) * MILLISECOND);
+        let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Side(side)));
+        net.wait(5 * SECOND);
+        let death = net.begin(Fault::Kill(A, Default::default()).at(Which::Side(side)));
+        net.end(cut);
+        net.end(death);
+        net.wait(5 * SECOND);
+        net.finish_asking(&pair, call);
+        net.rekey(&pair);
+        net.wait(SECOND);
+        let (error, in_doubt) = (net.world().given[0].abs_diff(1), net.world().in_doubt);
+        assert!(error <= in_doubt, "off by {error} after {round} ms, with {in_doubt} in doubt");
+        lost += error;
+    }
+    assert!(lost > 0, "no count was lost");
+}
+
+/// W1264. The node's record may outlive its disk, at its standby or in a saved report.
+#[test]
+fn a_collection_that_a_lost_node_may_have_counted_is_in_doubt() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().given = [0, 0];
+    let keys = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().unwrap();
+    net.restart(&[B], DiskFate::Empty);
+    net.collect_within(15 * SECOND, &pair, &keys);
+    net.wait(SECOND);
+    assert_eq!((net.world().given, net.world().in_doubt), ([1, 2], 1));
+}
+
+/// W1264.
+#[test]
+fn a_refused_export_is_unseen_or_in_doubt_if_its_master_has_moved() {
+    for moves in [false, true] {
+        let limits = keybraid_core::Limits { key_lifetime_s: 20, ..Default::default() };
+        let (mut net, plain) = (Net::warm_with(THREE_PATHS, limits), Pair::a_to_b());
+        net.within(20 * SECOND, |net| net.try_rekey(&plain).is_ok());
+        let pair = plain.with(|it| it.retry = Some([1; 16]));
+        let keys = net.ask(&pair).unwrap();
+        net.world().unseen = 0;
+        net.world().report_export(A, &keys, Export::Refused);
+        if moves {
+            relocate(&mut net, &mut Mover::default(), &pair.request.master, A, R1);
+        }
+        net.wait(100 * SECOND);
+        assert_eq!((net.world().unseen, net.world().in_doubt), ((!moves).into(), moves.into()));
     }
 }

@@ -1,10 +1,11 @@
 //! The history's counts of the commits that were under way when this machine lost its node, with no word from its partner.
 //!
 //! A successor counts no key that its disk has as issued or collected. So this machine counts those, once it knows which.
+//! It may never know, so until then its history has them as in doubt.
 
 use crate::machine::api::Action;
 use crate::machine::port::Port;
-use crate::{Count, Output};
+use crate::{Count, Counted, Output};
 
 /// A session's nonce, and the number of a [`Lead`](crate::machine::messages::Lead) in it.
 pub(super) type Sent = (u64, u64);
@@ -18,8 +19,9 @@ pub(super) struct Counts {
 }
 
 impl Counts {
-    pub fn doubt(&mut self, counts: impl Iterator<Item = (Option<Sent>, Count)>) {
+    pub fn doubt(&mut self, port: &mut Port, counts: impl Iterator<Item = (Option<Sent>, Count)>) {
         self.in_doubt = counts.collect();
+        self.count_each(port, Counted::Doubted);
     }
 
     /// The partner leads, and had obeyed this. With none, this machine's disk goes on, and that has them all.
@@ -28,7 +30,14 @@ impl Counts {
             (Some((nonce, last)), Some((own, number))) => nonce == own && number <= last,
             (followed, _) => followed.is_none(),
         };
+        self.count_each(port, Counted::Settled);
         let kept = self.in_doubt.drain(..).filter(|(sent, _)| is_kept(*sent));
         port.out.extend(kept.map(|(_, count)| Action::Node(Output::Count(count))));
+    }
+
+    fn count_each(&self, port: &mut Port, of: Counted) {
+        let counts =
+            self.in_doubt.iter().map(|(_, count)| Count { names: count.names.clone(), of, ..*count });
+        port.out.extend(counts.map(|count| Action::Node(Output::Count(count))));
     }
 }

@@ -253,10 +253,12 @@ impl Api {
     ) -> Result<Response, HttpError> {
         self.disk.tips.before_reading().await.map_err(failed)?;
         let audit = self.audit.clone();
-        blocking(move || {
+        let page = blocking(move || {
             Ok(response::json(StatusCode::OK, &read(&audit, &json_body(&request)?).map_err(failed)?))
         })
-        .await
+        .await?;
+        self.disk.tips.after_reading().await;
+        Ok(page)
     }
 
     async fn shared_configuration(&self) -> Update {

@@ -6,12 +6,12 @@ mod copying;
 mod notes;
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_config::admin_api::StatusReport;
-use keybraid_history::{Answer, Book, Millis, SAMPLE_EVERY, Span, Tally};
+use keybraid_history::{Answer, Book, Clocks, Millis, Name, SAMPLE_EVERY, Span, Tally};
 use keybraid_store::free_bytes;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -47,7 +47,7 @@ pub struct History {
 
 impl History {
     pub fn new(notes: Notes, config: Current, data: &Path) -> Self {
-        let tally = Tally::new(config.borrow().settings.name.as_str().into(), rand::random(), unix_ms());
+        let tally = Tally::new(config.borrow().settings.name.as_str().into(), rand::random(), clocks());
         let (tally, (book, is_due, saves)) = (Arc::new(Mutex::new(tally)), Default::default());
         Self { notes, config, data: data.into(), tally, book, is_due, saves }
     }
@@ -70,7 +70,7 @@ impl History {
             let sample = move || {
                 let second = meter.end_second(&config, &report, unix_ms());
                 let mut tally = this.tally();
-                tally.compare_clocks(unix_ms(), since_boot_ms());
+                tally.compare_clocks(clocks());
                 let now = this.notes.count(&config, &mut tally);
                 tally.waited(now, &[second.enc_keys.served.counts, second.dec_keys.served.counts]);
                 if has_changed {
@@ -84,9 +84,8 @@ impl History {
                         .chain(delays(&report, &second))
                         .collect(),
                 );
-                if tally.is_due() {
-                    this.is_due.notify_one();
-                }
+                // Even with no news, since only the end of its record says when a machine died.
+                this.is_due.notify_one();
                 log_changes(&config, &active, &report.status.alarms);
                 (report.recent_alarms, report.status.alarms)
             };
@@ -146,22 +145,35 @@ impl History {
         &self,
         work: impl FnOnce(&mut Book) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (book, data) = (self.book.clone(), self.data.clone());
+        let this = self.clone();
         let work = move || {
-            let path = data.join(FILE);
+            let path = this.data.join(FILE);
             let to_leave = LEAVES_FREE_BYTES.max(2 * path.metadata().map_or(0, |file| file.len()));
             ensure!(
-                free_bytes(&data)? >= to_leave,
+                free_bytes(&this.data)? >= to_leave,
                 "the disk's last {} MiB are left to the store",
                 to_leave >> 20
             );
-            match &mut *book.lock().expect("no holder panics") {
+            match &mut *this.book.lock().expect("no holder panics") {
                 Some(book) => work(book),
-                closed => work(closed.insert(Book::open(&path)?)),
+                closed => {
+                    let (book, name) = (Book::open(&path)?, this.config.borrow().settings.name.clone());
+                    book.last_clocks(&name)?.inspect(|last| this.tally().follow(last));
+                    work(closed.insert(book))
+                }
             }
         };
         spawn_blocking(work).await?.context(FILE)
     }
+}
+
+fn clocks() -> Clocks {
+    /// Where it has no name, no two runs are compared.
+    static BOOT: LazyLock<Name> = LazyLock::new(|| {
+        let name = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
+        name.unwrap_or_else(|_| rand::random::<u128>().to_string()).trim().into()
+    });
+    Clocks { boot: BOOT.clone(), now: unix_ms(), since_boot: since_boot_ms() }
 }
 
 #[cfg(target_os = "linux")]
@@ -173,6 +185,6 @@ fn since_boot_ms() -> Millis {
 /// It may stop while the machine sleeps, which then reads as a jump.
 #[cfg(not(target_os = "linux"))]
 fn since_boot_ms() -> Millis {
-    static START: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
+    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
     START.elapsed().as_millis() as Millis
 }

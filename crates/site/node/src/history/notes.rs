@@ -152,6 +152,9 @@ impl Notes {
                 Outcome::Counted(Counted::Collected) => tally.served(at, &names, true, 0, describe),
                 Outcome::Counted(Counted::TakenBack) => tally.taken_back(at, &names, describe),
                 Outcome::Counted(Counted::Unseen) | Outcome::Unexported => tally.unseen(at, &names, describe),
+                Outcome::Counted(of @ (Counted::Doubted | Counted::Settled)) => {
+                    tally.doubt(at, &names, of == Counted::Doubted, describe)
+                }
                 Outcome::PartnerServed => tally.partner_served(&names, is_slave),
                 // A caller can make up any number of peers, so only enrolled ones count.
                 Outcome::Refused(reason) => {

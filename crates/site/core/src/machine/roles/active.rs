@@ -469,6 +469,7 @@ impl Active {
         self.write(parts, batch);
         let sent = Vec::from_iter(self.commits.iter_mut().map(|commit| commit.sent));
         parts.counts.doubt(
+            &mut parts.port,
             counts.into_iter().map(|count| (sent.get(count.commit as usize).copied().flatten(), count)),
         );
         // A partner that has taken over unheard may lack the last commits.
