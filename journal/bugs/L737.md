@@ -16,6 +16,6 @@
 
 **Fix.** A sheet with news is saved every second, however long it is. Splitting a long sheet was not built: with all pairs active, each second would add a sheet.
 
-**Test.** `news_is_saved_at_once_however_long_the_sheet_but_an_idle_one_seldom`, which used to demand the pause.
+**Test.** `an_idle_machine_saves_each_sample`. Since [W1681](W1681.md), nothing but the time decides when to save.
 
 **Cost.** A machine with over 2,000 rows in the hour encodes and writes them each second, up to 26 times as often as before.

@@ -20,7 +20,13 @@ Three miscounts outlasted that rule.
 
 **What lost.** Letting the standby count: it cannot know which commits the other has counted. A view's base, in place of the new message: positions do not rise with each commit.
 
-**Limits.** The history is kept by each machine, outside the commits, so a count is still lost or doubled where the only word of it goes with a process or a disk. `docs/history.md` lists those.
+Three more cannot be counted exactly, since the only word of them is at a machine that may be gone for good. They were silently wrong. The report now has each as `in_doubt`.
+
+| In doubt | Until |
+|---|---|
+| A count whose commit has waited for 0.5 s, or was under way as the machine lost its node | It hears that commit's fate |
+| The first collection of a key that has been sent again, or has followed its slave | For good |
+| A refused call's key for a foreign slave, whose master has moved | For good |
 
 **Cost.** `keys` now includes those that refused calls took, and `keys` less `unseen` is what masters got. A foreign slave's key is `collected` once the gateway has it.
 Until `finalise`, a foreign slave's keys are counted as in release 0.4.0, since the site's other machine may run that ([W1342](W1342.md)).

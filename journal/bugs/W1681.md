@@ -8,8 +8,10 @@
 
 **Fix.** A machine records `no-cover` from its first sample without cover, and the report lists it if it lasts 3 s. A machine is `stopped` while it has recorded nothing and its partner has served without cover.
 
-**What lost.** A gap in the machine's own record is not enough: an idle one saves every 30 s, so its death would begin up to that much too early. A new kind of condition would make a page unreadable to release 0.4.0.
+Every machine saves each sample, so its own record ends within a second of its death. An idle one used to save every 30 s, so its row began up to that much early if the partner had had no cover before, and so did a lone machine's time down.
 
-**Cost.** If the partner had no cover before the death either, as with silent witnesses, the row can still begin up to 30 s early. Records of release 0.4.0 keep the 5 s delay.
+**What lost.** A new kind of condition would make a page unreadable to release 0.4.0.
 
-**Tests.** `a_machines_death_is_in_the_report_for_as_long_as_it_lasted`, in `crates/keybraid/tests/processes/history.rs`, and one of the report's own.
+**Cost.** An idle machine writes its sheet every second, as a busy one does. Records of release 0.4.0 keep the 5 s delay.
+
+**Tests.** `a_machines_death_is_in_the_report_for_as_long_as_it_lasted` and `an_idle_machine_saves_each_sample`, in `crates/keybraid/tests/processes/history.rs`, and one of the report's own.

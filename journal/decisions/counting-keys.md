@@ -15,3 +15,6 @@ The list of uncounted keys is gone, with the fence's part in it and the tests fo
 | Keep the whole old count until `finalise` | It keeps every special case. Only a foreign slave's keys were counted by one machine for the other, so only those keep it. |
 
 **Later.** That left a takeover's commits under way, a key that is sent again, and a gateway's refusal under a token. [W1264](../bugs/W1264.md) has their fixes. The third is the first option above after all: under a token the key outlasts the call by a minute, so the word can be stored.
+
+**Last.** Three cases depend on a machine that may never answer again. Each guess is wrong in some run, so the report gives a bound, `in_doubt`. Exiting with 1 instead would fail every report for 30 days after a move. Counting from the audit trails would be exact, but they last days and the history 400, and that was not built.
+A first form doubted only as a machine gave its node up. The test showed that one which is cut off never does, so the journal doubts any count that has waited for 0.5 s.

@@ -21,11 +21,11 @@ None of the others was built.
 
 ## Cost
 
-A note is one TLS handshake and two round trips to each witness machine, a fold here, and two syncs there. A machine sends one at each start and order, at most one in 2 s while it records other events, and otherwise one in 10 minutes. No call for keys waits for any. That was not timed.
+A note is one TLS handshake and two round trips to each witness machine, a fold here, and two syncs there. A machine sends one at each start and order, one for a reader who is ahead of the last, at most one in 2 s while it records other events, and otherwise one in 10 minutes. No call for keys waits for any. That was not timed.
 
 ## What no machine can know
 
 - A run that reached no witness and no partner looks like a machine that stayed off. While it lasts, `verify` fails its exports.
-- A copy of the disk from after the last note looks like a crash at that moment. With witnesses in reach, that hides up to 2 s of `refused`, `role` and gateway events.
+- A copy of the disk from after the last note looks like a crash at that moment. With witnesses in reach, it lacks no event that a reader has had, since each page waits for a note of its events. It can lack up to 2 s of unread `refused` and `role` events, for which nothing waits, and of a gateway's, which a second trail has.
 - A witness that lies can make a machine record `rolled-back`. It cannot hide a loss from the others.
 - Nothing is noted before `finalise`, when only the partner keeps a tip, as in 0.4.0.

@@ -112,7 +112,8 @@ impl Tips {
 
     /// Call before what was read is sent, so that no old disk can take back unseen an event that someone has had.
     pub async fn after_reading(&self) {
-        let (events, mut readers) = (*self.events.borrow(), self.readers.lock().await);
+        let events = *self.events.borrow();
+        let mut readers = self.readers.lock().await;
         self.wait_for_reader(&mut readers, events).await;
     }
 

@@ -20,7 +20,9 @@ pub(super) struct Counts {
 
 impl Counts {
     pub fn doubt(&mut self, port: &mut Port, counts: impl Iterator<Item = (Option<Sent>, Count)>) {
-        self.in_doubt = counts.collect();
+        let (settled, in_doubt): (Vec<_>, _) = counts.partition(|(_, count)| count.of == Counted::Settled);
+        port.out.extend(settled.into_iter().map(|(_, count)| Action::Node(Output::Count(count))));
+        self.in_doubt = in_doubt;
         self.count_each(port, Counted::Doubted);
     }
 
@@ -36,8 +38,12 @@ impl Counts {
     }
 
     fn count_each(&self, port: &mut Port, of: Counted) {
-        let counts =
-            self.in_doubt.iter().map(|(_, count)| Count { names: count.names.clone(), of, ..*count });
-        port.out.extend(counts.map(|count| Action::Node(Output::Count(count))));
+        port.out.extend(self.in_doubt.iter().map(|(_, count)| Action::Node(Output::Count(count.as_a(of)))));
+    }
+}
+
+impl Count {
+    pub(crate) fn as_a(&self, of: Counted) -> Self {
+        Self { names: self.names.clone(), of, ..*self }
     }
 }
