@@ -213,13 +213,11 @@ async fn an_idle_machine_saves_each_sample() {
             Book::reader(&book).and_then(|book| book.answer(Span { from: 0, until: u64::MAX })).ok()?;
         answer.runs.values().flat_map(|run| &run.sheet.conditions).map(|it| it.1.until).max()
     };
-    for saves in 1..=10 {
-        until("it has saved again", async || {
-            ends.extend(saved_until());
-            ends.len() >= saves
-        })
-        .await;
-    }
+    until("it has saved ten times", async || {
+        ends.extend(saved_until());
+        ends.len() >= 10
+    })
+    .await;
     let gaps = ends.iter().zip(ends.iter().skip(1)).map(|(last, next)| next - last);
     assert!(gaps.skip(5).min() < Some(2000), "{ends:?}");
 }

@@ -94,8 +94,9 @@ async fn an_event_that_was_read_is_not_lost_unseen() {
     copy_folder(&data, &copy);
     net.cluster.resume(west).unwrap();
     assert_eq!(net.app("alice").send(&Request::get(STATUS_PATH)).await.unwrap().status, 401);
-    let query = "audit query --node west --events refused";
-    until("the refusal is in the trail", async || net.run(query).stdout.contains("alice")).await;
+    let query =
+        ["audit", "query", "--dir", net.dir().to_str().unwrap(), "--node", "west", "--events", "refused"];
+    until("the refusal is in the trail", async || keybraid(&query).stdout.contains("alice")).await;
     net.kill("west");
     fs::remove_dir_all(&data).unwrap();
     copy_folder(&copy, &data);
