@@ -18,6 +18,6 @@ That also ends [S460](S460.md). [The decision](../decisions/copying-the-trail.md
 
 **Cost.** In such a layout each first try gets `overloaded`, where a call with no token was served. A near witness or a standby avoids that.
 
-**What is left.** A node that has no recorder at all serves on, which is the limit [L782](L782.md).
+**What is left.** A node that is cut off from its witnesses serves on, which is the limit [L782](L782.md). One that was only between two recorders did too ([L2000](L2000.md)).
 
-**Tests,** in `crates/lab/sim/tests/scripted/trail.rs`: `who_got_a_key_outlives_the_disk_of_a_node_however_far_its_recorder`, `a_node_whose_recorder_is_too_far_to_sync_in_time_serves_the_second_try` and `keys_that_wait_for_a_second_try_…`.
+**Tests,** in `crates/lab/sim/tests/scripted/trail.rs`: `who_got_a_key_outlives_the_disk_of_a_node_however_far_its_recorder`, `a_node_whose_recorder_is_too_far_to_sync_in_time_serves_the_second_try`, `keys_that_wait_for_a_second_try_…` and `keys_that_a_second_try_has_taken_do_not_leave_after_later_ones`.

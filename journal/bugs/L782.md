@@ -1,6 +1,6 @@
 # L782: a site with no recovery node that serves while cut off, and then loses every disk, loses those calls' audit entries, tokens and keys within it
 
-**Limit of the design.** A site with a standby serves on while no recorder or keeper answers in time, and uses a sole keeper only for a slave that is known to take single-path keys. If it loses both disks meanwhile, those calls' tokens and the keys within the site are lost. Likewise a node with one machine serves on while it has no recorder, as when it is cut off or between two, and only its own disk has those calls' audit entries until the next has copied them. Give its applications a recovery node, and it refuses instead.
+**Limit of the design.** A site with a standby serves on while no recorder or keeper answers in time, and uses a sole keeper only for a slave that is known to take single-path keys. If it loses both disks meanwhile, those calls' tokens and the keys within the site are lost. Likewise a node with one machine serves on while no quorum of its witnesses answers or can store a view, and only its own disk has those calls' audit entries until a recorder has copied them. Give its applications a recovery node, and it refuses instead.
 
 **Found by** a model reading the journal against the code.
 

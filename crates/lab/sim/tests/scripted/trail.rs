@@ -386,6 +386,49 @@ fn keys_that_wait_for_a_second_try_are_given_up_once_later_ones_have_left_or_non
     assert_eq!(net.status(A).uncollected_keys, before + 2);
 }
 
+/// A call that came in between is served while the second try waits for its confirmation.
+#[test]
+fn keys_that_a_second_try_has_taken_do_not_leave_after_later_ones() {
+    let (mut net, pair) = with_far_recorders(150.0, 60);
+    let first = net.begin_asking(&pair);
+    net.wait(100 * MILLISECOND);
+    net.world().sync_time = MILLISECOND;
+    let between = net.begin_asking(&pair);
+    assert!(net.finish_asking(&pair, first).unwrap().is_err());
+    let second_try = net.begin_asking(&pair);
+    let later = net.finish_asking(&pair, between).unwrap().unwrap();
+    let keys = net.finish_asking(&pair, second_try).unwrap().or_else(|_| net.ask(&pair)).unwrap();
+    assert!(keys.keys[0].0 > later.keys[0].0, "IDs fell");
+}
+
+/// L1541. Its other witnesses answer, and take a while to choose the next recorder.
+#[test]
+fn who_got_a_key_outlives_the_disk_of_a_node_that_is_between_two_recorders() {
+    let mut lost = Vec::new();
+    for (node, event) in ENDS {
+        for (round_trip_ms, sync_ms) in [(0.0, 1), (0.0, 20), (0.0, 60), (30.0, 1), (30.0, 20), (60.0, 5)] {
+            for (silent, after_ms) in [(false, 0), (false, 50), (true, 0), (true, 100)] {
+                let (mut net, pair) = with_far_recorders(round_trip_ms, sync_ms);
+                let (mut keys, recorder) = (net.ask(&pair).unwrap(), net.recorder(node).unwrap());
+                net.wait(3 * SECOND);
+                let first = net.begin(Fault::Kill(recorder, Crash { silent, ..Crash::default() }));
+                net.wait(after_ms * MILLISECOND);
+                net.within(2 * SECOND, |net| {
+                    let reply = if node == A { net.ask(&pair) } else { net.collect(&pair, &keys) };
+                    reply.map(|served| keys = served).is_ok()
+                });
+                let second = net.kill(node, DiskFate::Empty);
+                [first, second].into_iter().for_each(|kill| net.end(kill));
+                net.wait(10 * SECOND);
+                if !copied(&mut net, node, event).contains(&keys.keys[0].0.untagged()) {
+                    lost.push((event, round_trip_ms, sync_ms, silent, after_ms));
+                }
+            }
+        }
+    }
+    assert_eq!(lost, [], "no trail says who got a key");
+}
+
 /// The node and its recorder crash as a reply leaves, and the node's disk is lost.
 fn is_entry_kept(
     (mut net, pair): (Net, Pair),

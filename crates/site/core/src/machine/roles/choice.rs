@@ -19,8 +19,11 @@ use crate::{MILLISECOND, MachineId, Micros, Node, SECOND};
 const SILENCE: Micros = 40 * MILLISECOND;
 /// So is one that owes a voter's answer for this long, which is how an idle node finds out.
 const IDLE_SILENCE: Micros = SECOND;
-/// Calls wait this long for the next. Then they go on without one, if they can.
-const NEXT_WITHIN: Micros = 40 * MILLISECOND;
+/// Calls wait for the next, unless no quorum of witnesses answers within this long and a round trip. The node is then taken
+/// to be cut off, and they go on without one if they can.
+const HEARD_WITHIN: Micros = 40 * MILLISECOND;
+/// So they do if a quorum that has answered can store no view for this long.
+const CHOSEN_WITHIN: Micros = 2 * SECOND;
 /// A witness whose round trip is longer is a later choice than a neighbour.
 const NEAR: Micros = 10 * MILLISECOND;
 /// A recorder that works is kept for this long, since a new one is often named at a busy moment.
@@ -67,9 +70,17 @@ pub(in crate::machine) struct Recorder {
 }
 
 impl Recorder {
-    /// Whether calls should count on one.
+    /// Whether calls should count on one. What is served without one is on this disk alone.
     pub fn is_at_hand(&self, parts: &mut Parts) -> bool {
-        let is_given_up = |lack: Lack| parts.port.reached(lack.since + parts.port.patience(NEXT_WITHIN));
+        let Parts { port, election, .. } = parts;
+        let is_given_up = |Lack { since, .. }| {
+            let round_trips = election.candidates(port.time()).map(|(it, _)| election.round_trip(it.machine));
+            let wait = match election.is_heard_since(since) {
+                true => CHOSEN_WITHIN,
+                false => HEARD_WITHIN + round_trips.max().unwrap_or(0),
+            };
+            port.reached(since + port.patience(wait))
+        };
         self.is_needed && !self.lack.is_some_and(is_given_up)
     }
 
