@@ -200,6 +200,25 @@ fn past_a_quota_of_keys_that_were_read_under_tokens_the_oldest_goes_and_is_count
     assert_eq!((net.status(B).counters.unconfirmed_keys_dropped, net.status(A).uncollected_keys), (1, 0));
 }
 
+/// L2001.
+#[test]
+fn a_restart_crowds_out_no_key_that_its_slave_has_lately_wanted() {
+    for disk in [DiskFate::Kept, DiskFate::Empty] {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 4, ..Limits::default() });
+        let calls = [1, 2, 3, 4, 5, 6, 7, 8, 9].map(|token| under(token, &Pair::a_to_b()));
+        let late = net.ask(&calls[0]).unwrap();
+        calls[1..4].iter().for_each(|call| drop(net.rekey(call)));
+        net.collect(&calls[0], &late).unwrap();
+        net.wait(2 * SECOND);
+        net.restart(&[B], disk);
+        net.wait(10 * SECOND);
+        calls[4..7].iter().for_each(|call| drop(net.rekey(call)));
+        assert!(is_kept(&mut net, &late), "{disk:?}");
+        calls[7..].iter().for_each(|call| drop(net.rekey(call)));
+        assert!(!is_kept(&mut net, &late), "{disk:?}");
+    }
+}
+
 #[test]
 fn a_master_whose_slave_never_shows_that_it_has_read_is_refused_and_nothing_is_erased() {
     let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 40, ..Limits::default() });
