@@ -36,12 +36,13 @@ impl Stocks {
     fn owes(&self, End { shared, ledger_sync, .. }: &End) -> bool {
         let ledger = &self.common.ledger;
         // With no link key for a new secret, the ledgers cannot even be compared.
-        shared.channel.may_be_forgotten() && ledger.find_account(shared.id).is_some_and(|it| it.whole > 0)
+        shared.channel.may_be_forgotten()
+            && ledger.find_account(shared.id).is_some_and(|it| it.tally().whole > 0)
             || ledger_sync.restoring.owed().any(|id| ledger.get(shared.id, id).is_some())
     }
 
     fn waits(&self, end: &End) -> bool {
-        self.common.ledger.find_account(end.shared.id).is_some_and(|it| it.missing > 0)
+        self.common.ledger.find_account(end.shared.id).is_some_and(|it| it.tally().missing > 0)
     }
 
     /// Both nodes raise it, since only the one that waits knows when a key has been stored.

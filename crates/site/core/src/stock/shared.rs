@@ -109,7 +109,7 @@ impl Shared {
         let (is_far, channel) = (self.is_far(env.now), &mut self.channel);
         let patience = match channel.leads {
             _ if !account.holds_keys() => return,
-            _ if !channel.is_open() || account.missing > 0 => RECOVERY_PATIENCE,
+            _ if !channel.is_open() || account.tally().missing > 0 => RECOVERY_PATIENCE,
             true if is_far && env.now < channel.liveness.heard + SOURCE_PATIENCE => {
                 if env.now >= channel.liveness.heard + FAR_PATIENCE {
                     channel.probe(env);
@@ -117,7 +117,7 @@ impl Shared {
                 return;
             }
             true if is_far => SOURCE_PATIENCE,
-            true if account.issued == 0 => return,
+            true if account.tally().issued == 0 => return,
             true => SOURCE_PATIENCE,
             false => DESTINATION_PATIENCE,
         };

@@ -28,12 +28,12 @@ impl Accounts {
 
 impl Ledger {
     pub(super) fn drop_bytes(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        let Some(mut held) = self.remove(env, stock, untagged) else { return };
+        let Some(mut held) = self.remove(stock, untagged) else { return };
         let account = self.account(stock);
         let key_bytes = held.stored.key.take().map_or(0, |key| key.len() as u32);
         held.stored.dropped = Some(Dropped { after_s: account.terms.lifetime_of(&held), key_bytes });
         let has_own_record = held.has_own_record;
-        account.insert(untagged, HeldKey { since: env.now, ..held }, false);
+        account.insert(untagged, HeldKey { since: env.now, ..held });
         account.untold_drops.push(untagged);
         if has_own_record {
             self.store_alone(env, stock, untagged);

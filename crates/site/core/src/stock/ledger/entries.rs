@@ -5,7 +5,7 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Add, Bound, RangeBounds, Sub};
 use std::sync::Arc;
 
 use super::pages::{self, Keys, Packed};
@@ -36,6 +36,28 @@ struct Page {
     idle_ticks: Cell<u8>,
 }
 
+/// How many keys there are of each kind.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    /// At their source, those that it has issued, or may have.
+    pub issued: usize,
+    /// Those of them that have not been handed over.
+    pub uncollected: usize,
+    /// Those that this node has lost.
+    pub missing: usize,
+    /// Those that it has the bytes of.
+    pub whole: usize,
+}
+
+impl Tally {
+    fn count(&mut self, held: &HeldKey, by: fn(usize, usize) -> usize) {
+        self.issued = by(self.issued, held.may_be_issued().into());
+        self.uncollected = by(self.uncollected, held.is_uncollected().into());
+        self.missing = by(self.missing, held.stored.is_lost().into());
+        self.whole = by(self.whole, held.stored.key.is_some().into());
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Entries {
     /// A peer chooses these numbers, but may as well fill the memory.
@@ -44,6 +66,9 @@ pub(super) struct Entries {
     /// The pages that are unpacked.
     unpacked: RefCell<BTreeSet<u64>>,
     len: usize,
+    /// Of all but the key that was last `lent` to be changed, so no change can put it out. That key's page is unpacked.
+    pub(super) tally: Tally,
+    lent: Option<KeyId>,
 }
 
 impl Entries {
@@ -61,15 +86,39 @@ impl Entries {
     }
 
     pub fn get_mut(&mut self, id: &KeyId) -> Option<&mut HeldKey> {
-        let keys = self.keys_to_change(number_of(*id))?;
+        if self.lent != Some(*id) {
+            self.take_back_lent();
+        }
+        let keys = self.pages.get_mut(&number_of(*id))?.change(number_of(*id), &self.unpacked);
         let at = find(keys, *id).ok()?;
+        if self.lent.replace(*id).is_none() {
+            self.tally.count(&keys[at].1, Sub::sub);
+        }
         Some(&mut keys[at].1)
     }
 
+    pub fn tally(&self) -> Tally {
+        let mut tally = self.tally;
+        if let Some(id) = self.lent {
+            let keys = self.pages[&number_of(id)].keys.get().expect("its page is unpacked");
+            tally.count(&keys[find(keys, id).expect("a lent key stays")].1, Add::add);
+        }
+        tally
+    }
+
+    fn take_back_lent(&mut self) {
+        (self.tally, self.lent) = (self.tally(), None);
+    }
+
     pub fn insert(&mut self, id: KeyId, held: HeldKey) {
+        self.take_back_lent();
+        self.tally.count(&held, Add::add);
         let (number, entry) = (number_of(id), (id, Box::new(held)));
         match self.keys_to_change(number).map(|keys| (find(keys, id), keys)) {
-            Some((Ok(at), keys)) => return keys[at] = entry,
+            Some((Ok(at), keys)) => {
+                let (_, former) = std::mem::replace(&mut keys[at], entry);
+                return self.tally.count(&former, Sub::sub);
+            }
             Some((Err(at), keys)) => keys.insert(at, entry),
             None => {
                 self.pages
@@ -82,6 +131,7 @@ impl Entries {
     }
 
     pub fn remove(&mut self, id: &KeyId) -> Option<HeldKey> {
+        self.take_back_lent();
         let number = number_of(*id);
         let keys = self.keys_to_change(number)?;
         let (_, held) = keys.remove(find(keys, *id).ok()?);
@@ -91,6 +141,7 @@ impl Entries {
             self.unpacked.get_mut().remove(&number);
         }
         self.len -= 1;
+        self.tally.count(&held, Sub::sub);
         Some(*held)
     }
 
@@ -139,6 +190,7 @@ impl Entries {
 
     /// Unless it has been looked at since it was due, or has a key that no page can hold.
     pub fn pack<'a>(&mut self, number: u64, on_disk: impl FnOnce(u64) -> Option<&'a Arc<Secret>>) {
+        self.take_back_lent();
         let Some(page) = self.pages.get_mut(&number).filter(|it| it.idle_ticks.get() >= IDLE_TICKS) else {
             return;
         };
@@ -154,14 +206,17 @@ impl Entries {
     }
 
     fn keys_to_change(&mut self, number: u64) -> Option<&mut Keys> {
-        let page = self.pages.get_mut(&number)?;
-        page.look(number, &self.unpacked);
-        page.packed = None;
-        page.keys.get_mut()
+        Some(self.pages.get_mut(&number)?.change(number, &self.unpacked))
     }
 }
 
 impl Page {
+    fn change(&mut self, number: u64, unpacked: &RefCell<BTreeSet<u64>>) -> &mut Keys {
+        self.look(number, unpacked);
+        self.packed = None;
+        self.keys.get_mut().expect("it has just been unpacked")
+    }
+
     fn look(&self, number: u64, unpacked: &RefCell<BTreeSet<u64>>) -> &Keys {
         self.idle_ticks.set(0);
         self.keys.get_or_init(|| {

@@ -16,8 +16,8 @@ use crate::{KeyId, NodeId};
 impl Accounts {
     /// Leaves a ready key of this source as a run that started from the disk would find it.
     pub fn take_as_issued(&mut self, stock: StockId, untagged: KeyId) {
-        if let Some(held) = self.account(stock).remove(untagged, true) {
-            self.account(stock).insert(untagged, HeldKey { state: State::Loaded, ..held }, true);
+        if let Some(held) = self.account(stock).remove(untagged) {
+            self.account(stock).insert(untagged, HeldKey { state: State::Loaded, ..held });
         }
     }
 
@@ -61,7 +61,7 @@ impl Ledger {
         self.mark_pads(&stored, Some(untagged));
         let is_pad = self.pads.contains_key(&(stock, untagged));
         let held = HeldKey { is_pad, ..HeldKey::new(0, stored, State::Loaded, has_own_record) };
-        self.account(stock).insert(untagged, held, stock.source == me);
+        self.account(stock).insert(untagged, held);
     }
 
     /// Returns how many keys it holds, or `None` if it is damaged. Keys' own records come first.
@@ -93,7 +93,7 @@ impl Ledger {
         for ((stock, untagged), line) in last_lines {
             if self.get(stock, untagged).is_some_and(|held| !held.has_own_record) {
                 self.unsettled.remove(&(stock, untagged));
-                if let Some((HeldKey { stored, .. }, line)) = self.unload_key(me, stock, untagged).zip(line) {
+                if let Some((HeldKey { stored, .. }, line)) = self.unload_key(stock, untagged).zip(line) {
                     self.load(
                         me,
                         stock,
@@ -108,17 +108,17 @@ impl Ledger {
     }
 
     /// Returns how many keys there were.
-    pub(super) fn unload(&mut self, me: NodeId, stock: StockId, ids: (Bound<KeyId>, Bound<KeyId>)) -> usize {
+    pub(super) fn unload(&mut self, stock: StockId, ids: (Bound<KeyId>, Bound<KeyId>)) -> usize {
         let [first, last] = [ids.0, ids.1].map(|bound| bound.map(|id| (stock, id)));
         self.unsettled.extract_if((first, last), |_| true).for_each(drop);
         self.deposits.unload((first, last));
         let held = self.find_account(stock).into_iter().flat_map(|account| account.entries.range(ids));
         let held = Vec::from_iter(held.map(|(untagged, _)| *untagged));
-        held.into_iter().filter_map(|untagged| self.unload_key(me, stock, untagged)).count()
+        held.into_iter().filter_map(|untagged| self.unload_key(stock, untagged)).count()
     }
 
-    fn unload_key(&mut self, me: NodeId, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
-        let held = self.account(stock).remove(untagged, stock.source == me)?;
+    fn unload_key(&mut self, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
+        let held = self.account(stock).remove(untagged)?;
         self.mark_pads(&held.stored, None);
         if let Some(issued) = &held.stored.issued {
             self.pairs.remove(issued, super::Ending::Expired);
@@ -168,7 +168,7 @@ impl Ledger {
                 })
         });
         for (stock, untagged, revoked) in Vec::from_iter(old) {
-            if let Some(HeldKey { stored, has_own_record, .. }) = self.unload_key(me, stock, untagged) {
+            if let Some(HeldKey { stored, has_own_record, .. }) = self.unload_key(stock, untagged) {
                 self.load(me, stock, untagged, StoredKey { revoked, ..stored }, has_own_record);
             }
         }

@@ -170,7 +170,7 @@ impl Building {
             && let Some((stock, page)) = self.due.pop_first()
         {
             let (ids, name) = (ids_of_page(page), Record::Page(stock, page).key());
-            keys += 1 + self.ledger.unload(me, stock, ids);
+            keys += 1 + self.ledger.unload(stock, ids);
             let [own, deposits] = [Record::Key, Record::Deposit].map(|kind| {
                 records.range((ids.0.map(|id| kind(stock, id).key()), ids.1.map(|id| kind(stock, id).key())))
             });

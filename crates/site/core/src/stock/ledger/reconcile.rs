@@ -89,7 +89,7 @@ impl Accounts {
     }
 
     pub fn has_room_to_await(&self, stock: StockId) -> bool {
-        self.find_account(stock).is_none_or(|account| account.missing < MAX_AWAITED)
+        self.find_account(stock).is_none_or(|account| account.tally().missing < MAX_AWAITED)
     }
 
     /// Every key below this serial that the other node holds has been entered.
@@ -158,7 +158,7 @@ mod tests {
         let (mut env, mut ledger) = (Env::for_tests(), Ledger::default());
         for (serial, awaited, takes_more) in [(1, MAX_STOCK_KEYS + 100_000, true), (2, MAX_AWAITED, false)] {
             let id = KeyId::new(serial, stock.source, stock.grade);
-            ledger.account(stock).missing = awaited;
+            ledger.account(stock).entries.tally.missing = awaited;
             ledger.await_key(&mut env, stock, id);
             assert_eq!(ledger.get(stock, id).is_some(), takes_more);
         }

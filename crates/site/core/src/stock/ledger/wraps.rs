@@ -291,8 +291,8 @@ impl Ledger {
     fn mark_pad(&mut self, pad @ (stock, id): Place, of: Option<KeyId>) {
         _ = if let Some(of) = of { self.pads.insert(pad, of) } else { self.pads.remove(&pad) };
         let account = self.account(stock);
-        if let Some(held) = account.remove(id, true) {
-            account.insert(id, HeldKey { is_pad: of.is_some(), ..held }, true);
+        if let Some(held) = account.remove(id) {
+            account.insert(id, HeldKey { is_pad: of.is_some(), ..held });
         }
     }
 
