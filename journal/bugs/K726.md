@@ -1,4 +1,4 @@
-# K726: while a slave's node is silent, the keys that it last gave out stay on the master's disk
+# K726: the keys that a slave's node last gave out stay on disk while it is silent, and until they expire if it crashed
 
 **Limit of the design.** If a slave's node is killed, the keys that he read in its last 1.4 s stay on the master's disk until it is back, or they expire. So do those that he reads while it is cut off. If it has forgotten a reading by the time it is back, that key stays on both disks until it expires ([T781](T781.md)).
 
@@ -27,6 +27,10 @@ The threat model excuses a false `expired` if the master's node cannot hear the 
 A node that is killed or cut off can still take up to 1.4 s of readings with it. No delay would make that nothing, and the master's node cannot tell such a key from one that waits ([W38](W38.md)). The same holds for a reading that comes after the engine has ended.
 A node that is cut off must go on serving its slaves, so no message could end those keys. Their source records them as `unknown`, and not as `expired`.
 
+**After a crash.** Nothing shows that a slave has read his last key on each connection, and a reading from the last 0.6 s may be on no disk. The node comes back with the same bytes as if he had never had the reply, and in that case he may ask until the key expires.
+[The one other rule](../unfinished/crash-as-close.patch) takes each loaded key that was in a reply as one whose connection closed. It erases the read key after a minute of newer ones, and the unread one too, which leaves the master alone with it. So it would turn [L1200](L1200.md) from a client's habit into the cost of any crash.
+Storing each reading at once would cost a commit for each, and still leave every connection's last key.
+
 **Cost.** A stopping node sends its reports unbatched. It was not timed.
 
-**Test.** `a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished` in `crates/lab/sim/tests/scripted/endings.rs`. `a_node_that_is_killed_would_have_reported_them_too` shows what remains, and the next one checks the trail.
+**Test.** `a_node_that_is_stopped_first_reports_the_keys_that_it_has_finished` in `crates/lab/sim/tests/scripted/endings.rs`. `a_node_that_is_killed_would_have_reported_them_too` and the next show what remains. That one also compares the two disks, and has the unread key collected after 90 s. The one after it checks the trail.

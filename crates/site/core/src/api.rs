@@ -298,6 +298,8 @@ pub struct IssueRequest {
     pub queued: Micros,
     /// The caller's, for the trail.
     pub certificate: Option<ShortFingerprint>,
+    /// The slave is foreign, so a gateway collects the keys within this call. It is set only after `finalise`.
+    pub is_export: bool,
 }
 
 impl IssueRequest {
@@ -318,6 +320,7 @@ impl IssueRequest {
             slave_accepts_single_path: false,
             queued: 0,
             certificate: None,
+            is_export: false,
         }
     }
 
@@ -346,6 +349,8 @@ pub struct CollectRequest {
     pub queued: Micros,
     /// The caller's, for the trail.
     pub certificate: Option<ShortFingerprint>,
+    /// A gateway stands in for the slave. It is set only after `finalise`.
+    pub is_export: bool,
 }
 
 impl CollectRequest {

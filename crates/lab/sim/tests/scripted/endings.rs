@@ -1,7 +1,9 @@
 //! When a key leaves the disks: no sooner than it was promised, and no later.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{AuditEvent, Event, Input, Limits, MILLISECOND, NodeId, Progress, SECOND, Served};
+use keybraid_core::{
+    AuditEvent, CollectRequest, Event, Input, Limits, MILLISECOND, NodeId, Progress, SECOND, Served,
+};
 use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
@@ -60,6 +62,29 @@ fn a_node_that_is_killed_would_have_reported_them_too() {
     net.wait(5 * SECOND);
     open_bug("K726", "still stored", || {
         assert!(!net.disk_holds(A, keys.keys[0].1.expose()), "the finished key is still stored");
+    });
+}
+
+/// K726 and T781. The two slaves leave the same disks, so no rule could erase only the key that was read.
+#[test]
+fn a_node_that_is_back_cannot_tell_a_key_that_was_read_from_one_that_its_slave_still_wants() {
+    let [(mut read, keys), (mut unread, _)] = [Delivery::Whole, Delivery::Unread].map(|delivery| {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        net.collect_with(&pair, &keys, delivery);
+        net.restart(&[B], DiskFate::Kept);
+        (net, keys)
+    });
+    assert!(EVERY_NODE.iter().all(|node| read.world().disk(*node) == unread.world().disk(*node)));
+    for net in [&mut read, &mut unread] {
+        net.wait(3 * SECOND);
+        read_on(net, &Pair::a_to_b(), &[90]);
+    }
+    let again = unread.collect(&Pair::a_to_b(), &keys).expect("its master is alone with the key");
+    assert!(again.possible_repeat);
+    open_bug("K726", "still stored", || {
+        let is_stored = [A, B].iter().any(|node| read.disk_holds(*node, keys.keys[0].1.expose()));
+        assert!(!is_stored, "the key that was read is still stored");
     });
 }
 
@@ -274,6 +299,50 @@ fn a_key_that_has_crossed_leaves_the_disks_although_its_gateway_forgets_reading_
         }
         assert_eq!(is_stored(&mut net), [false; 2], "the key is still stored");
     }
+}
+
+/// The master's call, and that of the gateway at `pair`'s other node.
+fn export(net: &mut Net, pair: &Pair) -> Served {
+    let keys = net.ask(&pair.clone().with(|it| it.is_export = true)).unwrap();
+    let Request::Collect(request) = pair.collection(&keys) else { panic!("it collects") };
+    let request = Request::Collect(CollectRequest { is_export: true, ..request });
+    net.call(pair.request.slave_node, request, Delivery::Whole).unwrap().unwrap();
+    keys
+}
+
+/// K1361. Neither node has stored the reading.
+#[test]
+fn it_leaves_them_although_its_masters_node_dies_too() {
+    use DiskFate::{Empty, Kept};
+    for (gateway, fates) in [(B, [Kept, Kept]), (B, [Kept, Empty]), (B, [Empty, Kept]), (A, [Kept, Kept])] {
+        for retry in [None, Some([7; 16])] {
+            let mut net = Net::warm();
+            let keys = export(&mut net, &Pair::new(0, A, gateway).with(|it| it.retry = retry));
+            let deaths = [net.kill(A, fates[0]), net.kill(B, fates[1])];
+            deaths.into_iter().for_each(|death| net.end(death));
+            let is_stored =
+                |net: &Net| EVERY_NODE.iter().any(|node| net.disk_holds(*node, keys.keys[0].1.expose()));
+            net.wait(55 * SECOND);
+            assert!(is_stored(&net), "a retry could still want the key");
+            net.wait(15 * SECOND);
+            assert!(!is_stored(&net), "the key is still stored after {fates:?} under {retry:?}");
+        }
+    }
+}
+
+#[test]
+fn each_try_gives_such_a_key_another_minute() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(|it| it.retry = Some([7; 16])));
+    let keys = export(&mut net, &pair);
+    for _ in 0..2 {
+        net.restart(&[A, B], DiskFate::Kept);
+        for _ in 0..2 {
+            net.wait(55 * SECOND);
+            assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+            net.collect_with(&pair, &keys, Delivery::Broken);
+        }
+    }
+    assert_eq!(export(&mut net, &pair).keys, keys.keys);
 }
 
 /// K1521. Only a key's source names it to its slave's next home, and this one holds no key as it starts.

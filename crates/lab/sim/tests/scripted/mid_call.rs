@@ -234,7 +234,7 @@ fn nor_does_one_of_release_0_3_0_whose_collected_keys_have_no_deed() {
         }
         for (name, value) in net.world().records_mut(A.into()).unwrap() {
             if name[0] == KEY_RECORD {
-                let shows_endings = value.len() - 3;
+                let shows_endings = value.len() - 4;
                 value.expose_mut()[shows_endings] = 0;
             }
         }
@@ -333,7 +333,7 @@ fn so_it_does_if_release_0_3_0_had_withdrawn_that_key() {
     let mut records = net.world().records_mut(A.into()).unwrap().iter_mut();
     let (_, value) =
         records.find(|(name, _)| name[0] == KEY_RECORD && name.ends_with(id.0.as_bytes())).unwrap();
-    *value = keybraid_core::Secret::concat(&[&value.expose()[..value.len() - 6], &[WITHDRAWN, 1, 0]]);
+    *value = keybraid_core::Secret::concat(&[&value.expose()[..value.len() - 7], &[WITHDRAWN, 1, 0]]);
     net.end(outage);
     net.wait(30 * SECOND);
     net.collect_within(SECOND, &call, &keys);

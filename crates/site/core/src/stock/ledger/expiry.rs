@@ -256,6 +256,7 @@ impl Ledger {
         // An old disk cannot tell whether the slave has had the key.
         let may_be_behind = self.accounts.may_be_behind(env, stock);
         let is_sources_to_end = stored.dropped.is_none()
+            && !held.is_export_in_doubt()
             && (may_be_behind || !stored.is_revoked(env))
             && !env.is_retired(stock.source);
         if peer == Some(stock.destination) && stored.issued.is_some() && held.is_uncollected() {

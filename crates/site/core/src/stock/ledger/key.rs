@@ -10,6 +10,9 @@ use crate::{
     RetryToken, Revocations, Revoked, Secret, ShortFingerprint,
 };
 
+/// How long a key that has been [read](super::read) is kept for a retry.
+pub(super) const MOVED_ON_AFTER: Micros = 60 * crate::SECOND;
+
 /// A token belongs to the holders that the pair's names had when it was first used.
 pub(crate) type Call = (RetryToken, Revoked);
 
@@ -41,6 +44,8 @@ pub(crate) struct StoredKey {
     pub is_unvouched: bool,
     /// At its source, the furthest that any call with its token has got towards a foreign slave.
     pub export: Export,
+    /// Its slave is foreign. Each node stores that with its own reply, which the key's crossing follows.
+    pub is_export: bool,
 }
 
 /// What a source owes the master of a key that it has issued under a token.
@@ -89,18 +94,19 @@ impl Serialize for StoredKey {
             (key, tag_key, single_path, issued, stage.is_handed_over(), paths, revoked, stage.tokens());
         let tail =
             (refuses_single_path, wrap, stage.may_be_delivered(), dropped, promise, is_hybrid, is_untrailed);
-        (head, tail, self.shows_endings, self.is_unvouched, self.export).serialize(serializer)
+        (head, tail, self.shows_endings, self.is_unvouched, self.export, self.is_export).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for StoredKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (head, tail, shows_endings, is_unvouched, export) = Deserialize::deserialize(deserializer)?;
+        let (head, tail, shows_endings, is_unvouched, export, is_export) =
+            Deserialize::deserialize(deserializer)?;
         let (key, tag_key, single_path, issued, is_handed_over, paths, revoked, read_under) = head;
         let (refuses_single_path, wrap, may_be_delivered, dropped, promise, is_hybrid, is_untrailed) = tail;
         let stage = Stage::of(may_be_delivered, is_handed_over, read_under);
         let head = Self { key, tag_key, single_path, issued, stage, paths, revoked, ..Self::default() };
-        let head = Self { shows_endings, is_unvouched, export, ..head };
+        let head = Self { shows_endings, is_unvouched, export, is_export, ..head };
         Ok(Self { refuses_single_path, wrap, dropped, promise, is_hybrid, is_untrailed, ..head })
     }
 }
@@ -329,6 +335,18 @@ impl HeldKey {
     /// For the source. An earlier run may have issued any key that it stored.
     pub(super) fn may_be_issued(&self) -> bool {
         self.state != State::Fresh || self.stored.issued.is_some() || self.is_pad
+    }
+
+    /// Whether it may have crossed a gateway, with no node left that knows of that reading.
+    pub(super) fn is_export_in_doubt(&self) -> bool {
+        self.stored.is_export && self.state != State::Fresh && !self.stored.stage.is_read()
+    }
+
+    /// A call is to have it.
+    pub(super) fn on_wanted(&mut self, now: Micros) {
+        if self.is_export_in_doubt() {
+            self.since = now;
+        }
     }
 
     pub(super) fn is_uncollected(&self) -> bool {

@@ -5,12 +5,15 @@
 //! when it sends a lost key again, or this one's disk is found to be old.
 //! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
 //! Then it [drops](super::dropped) it.
+//!
+//! A key for a foreign slave is promised only for a minute after its last try. One whose reading a crash may have taken gets just that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::key::MOVED_ON_AFTER;
 use super::{HeldKey, Ledger};
 use crate::encoding::encode;
 use crate::env::{Env, UNISSUED_LIFETIME};
@@ -83,8 +86,12 @@ impl Terms {
         if held.stored.dropped.is_some() {
             return since + DROPPED_KEPT;
         }
+        let lifetime = self.longest(since, held.is_own).saturating_mul(SECOND);
+        if held.is_export_in_doubt() {
+            return since + lifetime.min(MOVED_ON_AFTER);
+        }
         let unissued = if held.may_be_issued_later { UNISSUED_LIFETIME } else { 0 };
-        (since + unissued).saturating_add(self.longest(since, held.is_own).saturating_mul(SECOND))
+        (since + unissued).saturating_add(lifetime)
     }
 
     pub fn precedes_upgrade(&self, untagged: KeyId) -> bool {
