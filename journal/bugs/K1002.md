@@ -18,8 +18,8 @@ A holder's word on a key, which renews the new home's copy each second, now has 
 Nobody is asked, so `later_homes.rs` is deleted, and so is the visit that a master's home told. [The decision](../decisions/late-marks.md) says why such retries are not refused instead.
 
 **Narrowed terms.** The exemption went by the pair's present terms. So a key that had taken one path was served with no mark once its pair had come to refuse that. It now goes by the key's own terms, which the source tells the destination with its owner.
-A destination that has loaded a key with no owner marks it. Until `finalise` the present terms still decide.
+A destination that has loaded a key with no owner marks it. A moved slave's new home knows no key's terms, so a holder or a recovery node marks each key from laxer ones. Until `finalise` the present terms still decide.
 
 **Cost.** [Some keys are marked that took two paths](W2080.md): those that wait across both their master's move and a restart or takeover of their destination, and a retry of a master who has been away and is back. No call is refused, and no commit or message is added.
 
-**Tests.** The eight after `restart_destination` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and `bugs/cases/k1002_retry_takes_one_path_unmarked.py`.
+**Tests.** The eight after `restart_destination` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, and `so_it_does_if_its_pair_has_since_come_to_refuse_one_path` in `delivery/moved.rs`, and `bugs/cases/k1002_retry_takes_one_path_unmarked.py`.

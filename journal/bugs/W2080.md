@@ -1,6 +1,6 @@
 # W2080: a key that waits across its master's move and a restart can be marked as single-path although it took two
 
-**Limit of the design.** A key that waits across both its master's move and a restart or takeover of its destination is marked as single-path, whether or not a retry has fetched it over one path. So is the retry of a master who has been away and is back.
+**Limit of the design.** A key that waits across both its master's move and a restart or takeover of its destination is marked as single-path, whether or not a retry has fetched it over one path. So is the retry of a master who has been away and is back, and a key that waits across both its slave's move and the setting of `refuse_single_path`.
 
 **Found by** a model that reviewed the fix of [K1002](K1002.md).
 

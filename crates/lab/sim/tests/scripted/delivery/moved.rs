@@ -57,6 +57,16 @@ fn a_key_that_either_holder_sends_over_one_path_is_marked() {
 
 #[test]
 fn a_key_stays_marked_although_every_record_of_that_is_lost_or_out_of_reach() {
+    stays_marked_with_no_record(false);
+}
+
+/// K1002.
+#[test]
+fn so_it_does_if_its_pair_has_since_come_to_refuse_one_path() {
+    stays_marked_with_no_record(true);
+}
+
+fn stays_marked_with_no_record(comes_to_refuse: bool) {
     let links = [(A, R1), (A, R2), (R1, B), (R2, B), (B, R3), (R3, R4), (R2, R4), (A, R4), (R1, R2)];
     let mut net = Net::warm_with(&links, Limits::default());
     let keys = net.ask(&Pair::a_to_b()).unwrap();
@@ -68,6 +78,7 @@ fn a_key_stays_marked_although_every_record_of_that_is_lost_or_out_of_reach() {
     net.restart(&[R4], DiskFate::Empty);
     down.into_iter().for_each(|fault| net.end(fault));
     net.wait(20 * SECOND);
+    let moved = moved.with(|it| it.refuse_single_path = comes_to_refuse);
     assert!(is_marked(&mut net, &moved, &keys), "the key lacks its mark");
 }
 

@@ -35,6 +35,9 @@ impl End {
                     has_one_path,
                 ) {
                     Some(sighting) if sighting.is_coming() => {
+                        let is_marked =
+                            claim.refuse_single_path && common.ledger.mark_if_laxer(env, untagged);
+                        let sighting = if is_marked { Sighting::Marked } else { sighting };
                         self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
                         shared.send(Sighted(claim, sighting, at));
                         forwarding::tell_time_left(env, &common.ledger, shared, untagged);

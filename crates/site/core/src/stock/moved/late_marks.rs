@@ -5,7 +5,7 @@
 
 use crate::KeyId;
 use crate::env::Env;
-use crate::stock::ledger::{Ledger, State};
+use crate::stock::ledger::{HeldKey, Ledger, State};
 use crate::wire::{AFTER_0_4, StockId};
 
 impl Ledger {
@@ -21,12 +21,8 @@ impl Ledger {
         let Some(held) = self.get(stock, untagged).filter(|held| held.stored.key.is_some()) else { return };
         let (stored, ends) = (&held.stored, [stock.source, stock.destination]);
         let has_no_token = stock.source == env.me() && stored.issued.is_some() && stored.call().is_none();
-        // Release 0.4.0 tells no destination a key's terms. One that has come back with no owner has been judged by its source.
-        let was_laxer =
-            env.config.topology.allows(AFTER_0_4) && (stored.issued.is_some() || held.state == State::Loaded);
         let may_be_fetched = !has_no_token
-            && (!refuses || was_laxer)
-            && !stored.refuses_single_path
+            && (if refuses { was_laxer(env, stock, held) } else { !stored.refuses_single_path })
             && !stock.grade.shielded
             && history.homes_since(stock.source, untagged.serial()).any(|home| !ends.contains(&home));
         // A recovery node asks the keepers of a wrap, and any other home the destination.
@@ -36,4 +32,22 @@ impl Ledger {
             self.mark_single_path(env, stock, untagged);
         }
     }
+
+    /// Call before a copy leaves for a moved slave whose pair refuses one path. His new home takes no such key to be in
+    /// doubt, whoever is silent, and cannot know that this one is from before. Returns whether it is.
+    pub(in crate::stock) fn mark_if_laxer(&mut self, env: &mut Env, untagged: KeyId) -> bool {
+        let is_laxer =
+            |stock: &StockId| self.get(*stock, untagged).is_some_and(|held| was_laxer(env, *stock, held));
+        let stock = self.accounts.locate_own(env.me(), untagged).filter(is_laxer);
+        stock.inspect(|stock| self.mark_single_path(env, *stock, untagged)).is_some()
+    }
+}
+
+/// Whether the key may have been issued on terms that allowed one path. Release 0.4.0 tells no destination a key's terms.
+/// One that has come back with no owner has been judged by the node that sent it.
+fn was_laxer(env: &Env, stock: StockId, HeldKey { stored, state, .. }: &HeldKey) -> bool {
+    env.config.topology.allows(AFTER_0_4)
+        && !stored.refuses_single_path
+        && !stock.grade.shielded
+        && (stored.issued.is_some() || *state == State::Loaded && stock.source != env.me())
 }

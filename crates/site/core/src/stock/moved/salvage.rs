@@ -145,6 +145,8 @@ impl Stocks {
         unmasked: Option<Secret>,
         one_path: bool,
     ) -> Salvaged {
+        // Its pair has since come to refuse one path, so no silence would get it a mark.
+        let was_laxer = !one_path && !deed.facts.refuses_single_path;
         let (facts, one_path) = (&deed.facts, one_path && !deed.facts.refuses_single_path);
         let wrap = facts.wrap.as_deref().filter(|wrap| !wrap.text.is_empty());
         let (Some(heir), Some(wrap), Some(issued)) = (deed.heir(), wrap, &facts.issued) else {
@@ -170,7 +172,7 @@ impl Stocks {
         let Some(mut key) = opened.filter(|key| is_sealed(deed, untagged, key)) else {
             return Salvaged::Gone;
         };
-        key.single_path |= facts.single_path;
+        key.single_path |= facts.single_path || was_laxer;
         key.is_hybrid &= facts.is_hybrid;
         let is_ready = !key.single_path || self.common.seeker.visits.mark_fetched(env, deed);
         if is_ready { Salvaged::Here(key.into()) } else { Salvaged::Awaited }
