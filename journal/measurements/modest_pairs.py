@@ -35,21 +35,34 @@ def write(program: str, folder: Path, case: str, seed: int) -> list[str]:
     shape, supply, burst_s, dies = CASES[case]
     options = f"--nodes 16 --pairs 300 --seed {seed} --supply {supply} --duration-s {DURATION_S} --head-start-s 20"
     faults = ["--faults", "cut"] if dies else []
-    subprocess.run([program, "generate", shape, *options.split(), *faults, "--dir", folder], check=True, capture_output=True)
+    subprocess.run(
+        [program, "generate", shape, *options.split(), *faults, "--dir", folder],
+        check=True,
+        capture_output=True,
+    )
     rng, text = random.Random(seed), (folder / "scenario.toml").read_text()
     nodes = tomllib.loads((folder / "network.toml").read_text())["node"]
     sites = [it["name"] for it in nodes if not it.get("relay_only")]
-    busy = [(it["from"], it["to"]) for it in sorted(tomllib.loads(text)["traffic"], key=lambda it: -it["pairs"])]
+    busy = [
+        (it["from"], it["to"])
+        for it in sorted(tomllib.loads(text)["traffic"], key=lambda it: -it["pairs"])
+    ]
     idle = [(a, b) for a in sites for b in sites if a != b and (a, b) not in busy]
     rng.shuffle(idle)
     kinds, rows = [], ""
     for kind, count in reversed(KINDS.items()):
-        for a, b in busy[:count] if kind == "lodger" else [idle.pop() for _ in range(min(count, len(idle)))]:
+        for a, b in (
+            busy[:count]
+            if kind == "lodger"
+            else [idle.pop() for _ in range(min(count, len(idle)))]
+        ):
             every_s = {"steady": 2, "lodger": 10}.get(kind) or rng.choice([10, 30, 120])
             start_s = LATE_S if kind == "late" else 0
             rows += f'  {{ from = "{a}", to = "{b}", pairs = 1, rekey_hz = {1 / every_s}, start_s = {start_s} }},\n'
             kinds.append(kind)
-    text = text.replace("traffic = [\n", "traffic = [\n" + rows).replace("burst_s = 0.1", f"burst_s = {burst_s}")
+    text = text.replace("traffic = [\n", "traffic = [\n" + rows).replace(
+        "burst_s = 0.1", f"burst_s = {burst_s}"
+    )
     (folder / "modest.toml").write_text(text)
     return kinds
 
@@ -57,7 +70,19 @@ def write(program: str, folder: Path, case: str, seed: int) -> list[str]:
 def run(program: str, folder: Path, case: str, seed: int, tuning: list[str]) -> str:
     kinds, history = write(program, folder, case, seed), folder / "history.csv"
     tunes = [word for it in tuning for word in ("--tune", it)]
-    ran = subprocess.run([program, "simulate", folder / "modest.toml", "--json", "--history", history, *tunes], capture_output=True, check=False)
+    ran = subprocess.run(
+        [
+            program,
+            "simulate",
+            folder / "modest.toml",
+            "--json",
+            "--history",
+            history,
+            *tunes,
+        ],
+        capture_output=True,
+        check=False,
+    )
     report = json.loads(ran.stdout)
     asked, refused = collections.Counter[str](), collections.Counter[str]()
     for row in csv.DictReader(history.open()):
@@ -65,7 +90,11 @@ def run(program: str, folder: Path, case: str, seed: int, tuning: list[str]) -> 
             asked[kinds[int(row["pair"])]] += 1
             refused[kinds[int(row["pair"])]] += row["outcome"] != "served"
     rekeys = report["rekeys"]
-    shares = [it["least_fair_share"]["fraction"] for it in report["shortages"] if it.get("least_fair_share")]
+    shares = [
+        it["least_fair_share"]["fraction"]
+        for it in report["shortages"]
+        if it.get("least_fair_share")
+    ]
     return (
         f"{case:9}{seed:6} "
         + " ".join(f"{kind} {refused[kind]:3}/{asked[kind]:<3}" for kind in KINDS)
@@ -79,5 +108,8 @@ if __name__ == "__main__":
     keybraid, directory, cases, seeds, *tuned = sys.argv[1:]
     runs = [(case, int(seed)) for case in cases.split(",") for seed in seeds.split(",")]
     with ThreadPoolExecutor(4) as pool:
-        for line in pool.map(lambda it: run(keybraid, Path(directory) / f"{it[0]}-{it[1]}", *it, tuned), runs):
+        for line in pool.map(
+            lambda it: run(keybraid, Path(directory) / f"{it[0]}-{it[1]}", *it, tuned),
+            runs,
+        ):
             print(line, flush=True)
