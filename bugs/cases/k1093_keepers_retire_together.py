@@ -2,8 +2,8 @@
 
 import tomllib
 
-from bugs.rig import Faults, bug, diamond
-from bugs.rig.foreign import ZOE, beside_a_peer, wait_for_books
+from bugs.rig import Faults, Shape, bug, diamond, links, stage, wait_for
+from bugs.rig.foreign import ZOE, beside_a_peer, new_keys, wait_for_books
 from bugs.rig.shapes import toml
 
 
@@ -25,3 +25,22 @@ def by_one_apply() -> Faults:
             said := net.admin("apply", net.file, "--yes").stderr
         ):
             yield f"two of the three were not kept from retiring: {said}"
+
+
+@bug("K1093", "fixed", seconds=30)
+def one_by_one(control: bool) -> Faults:
+    """In the control no key has crossed, so the last may go."""
+    shape = Shape({"a": ["alice"], "east": [ZOE]}, links("a-b b-c c-a a-x b-y x-y east-x east-y", 200))
+    with beside_a_peer(shape) as (net, peer):
+        net.install_all()
+        wait_for_books(net)
+        if not control:
+            stage(net.client("alice").collect("zoe", peer.relay(new_keys()), 30) == "ok", "Alice collects her key")
+        net.must("revoke", "zoe")
+        for node in "east", "x":
+            wait_for(f"{node} to retire", lambda: net.admin("retire-node", node).returncode == 0)  # noqa: B023
+        said = net.admin("retire-node", "y")
+        if control and said.returncode != 0:
+            yield f"a last keeper with no IDs was kept: {said.stderr}"
+        if not control and "must remember them for" not in said.stderr:
+            yield f"the last keeper was not kept from retiring: {said.stderr}"

@@ -18,3 +18,7 @@ A pair that has ever been revoked also keeps a district, made of every node wher
 **Cost.** A gateway with no pair, while it is down and not retired, has every peer's keys marked. So has a silent former home of a revoked pair's slave, while that pair's gateway is silent too. A foreign name that was enrolled elsewhere adds its former nodes to every census. That was not timed alone.
 
 **Tests.** `a_revoked_pairs_id_outlives_its_gateway`, `a_names_next_holder_gets_no_id_of_the_last` and `it_finds_k1093`, in `crates/site/gateway/src/search`. `bugs/cases/k1093_id_of_a_revoked_pair.py`.
+
+**The last keeper.** A retired gateway's neighbours could all be retired, one by one, and a later gateway then knew none of its IDs. The last now stays until its book has let them lapse, and its refusal says how long that is.
+Filling the register up with other nodes lost: they need not reach each other's `api_listen`, and any of them could then stop every peer's keys for good.
+`bugs/cases/k1093_keepers_retire_together.py` tests it. What `--force` can still do is a part of the limit [K677](K677.md).

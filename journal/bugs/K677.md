@@ -1,6 +1,6 @@
 # K677: a gateway takes a key that its peer sends again after two hours for a new one
 
-**Limit of the design.** A key that the peer sends again after two hours, or twice `key_lifetime_s` if that is longer, is taken for a new one. No finite book can prevent that.
+**Limit of the design.** A key that the peer sends again after two hours, or twice `key_lifetime_s` if that is longer, is taken for a new one. No finite book can prevent that. So is one whose ID was only on disks that `--force` has given up. The only other answer is to refuse every peer's keys for those two hours.
 
 **Found by** a model testing gateways.
 
@@ -22,4 +22,4 @@
 
 **Cost.** With a short lifetime, a book grows as large as it does by default.
 
-**Tests.** `bugs/cases/k677_repeat_at_a_gateway_that_is_catching_up.py`; `an_id_is_remembered_long_after_a_short_lifetime`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. `a_repeat_of_a_forgotten_key_is_marked`, in `crates/site/gateway/src/book/tests.rs`, shows the remainder.
+**Tests.** `bugs/cases/k677_repeat_at_a_gateway_that_is_catching_up.py`; `an_id_is_remembered_long_after_a_short_lifetime`, in `crates/keybraid/tests/processes/gateway/repeats.rs`. `a_repeat_of_a_forgotten_key_is_marked`, in `crates/site/gateway/src/book/tests.rs`, shows the remainder, and `an_id_would_outlive_every_disk_that_had_it`, in `search/repeats.rs`, what `--force` does.

@@ -17,6 +17,7 @@
 4. Machines answer only those that have the same list of keepers.
 5. After a change of keepers, a copy needs half of the former ones ([S1740](../bugs/S1740.md)). With no whole keeper it needs the gateway's node.
 6. Until some book has been whole among the present keepers, a copy needs every node that may have been one, unless the gateway or two keepers have run throughout ([K1741](../bugs/K1741.md)).
+7. A list of keepers counts as another after each retirement, since the same names can come back ([K2140](../bugs/K2140.md)).
 
 **Upgrade.** Registers fill from the books at the first start, and are written beside the census, with nobody waiting for them. `finalise` checks that they are whole, so it stops nothing. Until then the census asks only gateways, and marks keys while any of their machines is silent.
 
@@ -25,4 +26,4 @@
 **Cost.** One more row for each key at up to four nodes, and an export waits for a neighbour's commit. The second census is gone. None of that was timed.
 With three keepers, one that is down and one that restarts stop every peer's keys: the restarted disk may be an old copy. A retired gateway's register is read for good.
 
-**Not covered.** `--force` can retire most keepers at once. If the last gateway and all its neighbours retire, their IDs go with them.
+**Not covered.** `--force` can retire most keepers at once, or the last before its IDs have lapsed ([K677](../bugs/K677.md)).

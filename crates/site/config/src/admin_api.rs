@@ -231,10 +231,14 @@ pub struct GatewayReport {
     /// The peers that have yet to acknowledge a void, such as that of a revoked application's keys.
     #[serde(default)]
     pub peers_owing: BTreeSet<String>,
-    /// For each gateway, the keepers among which its book last had all of that one's register.
+    /// For each gateway, the keepers among which its book last had all of that one's register, and how many of its
+    /// possible keepers had retired by then.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub keepers_noted: BTreeMap<String, Vec<String>>,
-    /// Then nobody knows either of those.
+    pub keepers_noted: BTreeMap<String, (Vec<String>, usize)>,
+    /// For how much longer its book remembers some ID that has crossed a gateway. Release 0.4.0 does not say.
+    #[serde(default)]
+    pub ids_kept_s: Option<u32>,
+    /// Then nobody knows any of those.
     #[serde(default)]
     pub is_book_unread: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -102,10 +102,15 @@ impl Topology {
 
     /// Its neighbours and its former ones, without those that are retired.
     pub fn ever_linked_to(&self, node: NodeId) -> BTreeSet<NodeId> {
+        self.neighbours_so_far(node).into_iter().filter(|peer| !self.retired.contains(peer)).collect()
+    }
+
+    /// The same, with those that have retired.
+    pub fn neighbours_so_far(&self, node: NodeId) -> BTreeSet<NodeId> {
         let former = self.former_links.iter().filter(|ends| ends.leader == node || ends.follower == node);
         let former = former.flat_map(|ends| [ends.leader, ends.follower]);
         let all = self.neighbours(node).iter().map(|(peer, _)| *peer).chain(former);
-        all.filter(|peer| *peer != node && !self.retired.contains(peer)).collect()
+        all.filter(|peer| *peer != node).collect()
     }
 
     /// Whether the two have a link, and a path that avoids it.

@@ -20,6 +20,8 @@ pub enum Bug {
     OwnRegisterOnly,
     /// K1741: copy a register from its present keepers alone.
     ForgetFormerKeepers,
+    /// K2140: take keepers that have come together again for ones that never changed.
+    KeepersByName,
     /// K1114: take the form of a pair's IDs from the books and the settings.
     FormFromBooks,
     /// P1341: take a pair that this book lacks for one that has had no keys.

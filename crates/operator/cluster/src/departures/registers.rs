@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use keybraid_config::NetworkMap;
 use keybraid_core::NodeId;
@@ -31,7 +31,13 @@ impl Departure {
                 let neighbours = ever_linked_to(former, gateway).chain(ever_linked_to(map, gateway));
                 Register::keepers(gateway, neighbours, &gateways, |it| is_retired(map, it))
             });
-            if after.is_empty() || !is_retired(&deployment.map, &node) {
+            if !is_retired(&deployment.map, &node) {
+                continue;
+            }
+            if after.is_empty() {
+                if before.contains(&node) && former.formats.allows(AFTER_0_4) {
+                    self.check_its_ids_have_lapsed(deployment.name(gateway)).await?;
+                }
                 continue;
             }
             let leaving = Vec::from_iter(before.iter().filter(|it| is_retired(&deployment.map, it)));
@@ -46,6 +52,17 @@ impl Departure {
             }
         }
         Ok(())
+    }
+
+    /// No node is left to take the register over, and a later gateway would give its IDs to other pairs.
+    async fn check_its_ids_have_lapsed(&self, gateway: &str) -> Result<()> {
+        let status = self.former.machine_status(self.machine).await.ok();
+        let last = format!("no other node can keep the IDs that have crossed the gateway {gateway:?}");
+        match status.and_then(|it| it.gateway.ids_kept_s) {
+            Some(0) => Ok(()),
+            Some(kept_s) => bail!("{last}. It must remember them for {} more minutes", kept_s.div_ceil(60)),
+            None => bail!("{last}, and it has not said whether it still has any"),
+        }
     }
 
     /// A register that no book has ever had whole has taken in no key, so nothing waits for it.
@@ -63,13 +80,16 @@ impl Departure {
         }
         let keepers = Register::keepers(gateway, neighbours(), gateways, has_gone);
         let keepers = BTreeSet::from_iter(keepers.into_iter().map(|it| &map.nodes[it.index()].name));
+        let has_retired = |it: &NodeId| map.nodes.get(it.index()).is_some_and(|it| it.retired);
+        let retired = Register::retirements(neighbours(), gateways, has_retired);
         let deadline = Instant::now() + COPIED_WITHIN;
         loop {
             let machines = map.machines().filter(|it| candidates.contains(&it.node));
             let notes = join_all(machines.map(async |machine| {
-                let noted =
+                let (noted, then) =
                     self.former.machine_status(machine).await.ok()?.gateway.keepers_noted.remove(name)?;
-                Some(!is_retired(&deployment.map, &machine.node) && noted.iter().eq(keepers.iter().copied()))
+                let is_current = then == retired && noted.iter().eq(keepers.iter().copied());
+                Some(is_current && !is_retired(&deployment.map, &machine.node))
             }));
             if notes.await.into_iter().flatten().max() != Some(false) {
                 return Ok(());

@@ -11,6 +11,7 @@ use uuid::Uuid;
 use super::table::{Table, values_of};
 use crate::host::{Pair, Revoked};
 use crate::planted::{self, Bug};
+use crate::register::Roster;
 
 pub const IDS_IN_A_PAGE: usize = 1024;
 
@@ -85,8 +86,14 @@ impl Table<'_> {
         self.listings("WHERE place > ? ORDER BY place LIMIT ?", [after, IDS_IN_A_PAGE as i64])
     }
 
+    /// For how much longer the last of them is remembered.
+    pub fn ids_kept_s(&self) -> Result<u32> {
+        let last = self.listings("ORDER BY until DESC LIMIT 1", [])?;
+        Ok(last.first().map_or(0, |(_, Listing(.., keep_s))| keep_s.saturating_add(1)))
+    }
+
     /// The book has every ID that this gateway's register had before it came to these nodes.
-    pub fn note_keepers(&self, gateway: &str, nodes: &[String]) -> Result<()> {
+    pub fn note_keepers(&self, gateway: &str, nodes: &Roster) -> Result<()> {
         let nodes = serde_json::to_string(nodes).expect("they are plain data");
         let values: [Value; 2] = [gateway.to_string().into(), nodes.into()];
         self.execute(
@@ -96,7 +103,7 @@ impl Table<'_> {
     }
 
     /// By gateway. A damaged note counts as none.
-    pub fn keepers_noted(&self) -> Result<BTreeMap<String, Vec<String>>> {
+    pub fn keepers_noted(&self) -> Result<BTreeMap<String, Roster>> {
         let mut select = self.database.prepare_cached("SELECT gateway, nodes, seal FROM keepers")?;
         let note = |values: Vec<Value>| {
             let [Value::Text(gateway), Value::Text(nodes), Value::Blob(seal)] = &values[..] else {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::{Heard, Layout, Query, Reading, Register, Standing};
+use super::{Heard, Layout, Query, Reading, Register, Roster, Standing};
 use crate::book::{IDS_IN_A_PAGE, Table};
 use crate::chores::LOOK_EVERY;
 use crate::peer::Backoff;
@@ -35,15 +35,23 @@ pub(crate) struct Cursor {
 /// What a copy rests on.
 #[derive(Clone, PartialEq, Eq)]
 struct Basis {
-    nodes: Vec<String>,
+    roster: Roster,
     absences: u64,
     losses: u64,
+}
+
+/// A copy that has been made.
+#[derive(Clone)]
+struct Made {
+    basis: Basis,
+    /// The register's count of that name.
+    joined: usize,
 }
 
 /// By gateway, but for the cursors.
 #[derive(Default)]
 pub(super) struct Copies {
-    made: Mutex<HashMap<String, Basis>>,
+    made: Mutex<HashMap<String, Made>>,
     /// The machines that did not answer the last try.
     awaited: Mutex<BTreeMap<String, BTreeSet<String>>>,
     /// By the machine that is copied, and how many losses this book had had.
@@ -69,10 +77,18 @@ impl Gateway {
     }
 
     /// For each gateway, the keepers among which this machine's book was last whole.
-    pub async fn keepers_noted(&self) -> Result<BTreeMap<String, Vec<String>>, Failure> {
+    pub async fn keepers_noted(&self) -> Result<BTreeMap<String, Roster>, Failure> {
         match self.state.book.has_file() {
             true => self.state.book.run(|table| table.keepers_noted()).await,
             false => Ok(BTreeMap::new()),
+        }
+    }
+
+    /// For how much longer this machine's book remembers some ID.
+    pub async fn ids_kept_s(&self) -> Result<u32, Failure> {
+        match self.state.book.has_file() {
+            true => self.state.book.run(|table| table.ids_kept_s()).await,
+            false => Ok(0),
         }
     }
 
@@ -95,13 +111,13 @@ impl Gateway {
     }
 
     fn basis(&self, register: &Register) -> Option<Basis> {
-        let (nodes, losses) = (register.nodes.keys().cloned().collect(), self.state.book.losses_so_far());
-        Some(Basis { nodes, absences: self.host.company()?.absences, losses })
+        let (roster, losses) = (register.roster(), self.state.book.losses_so_far());
+        Some(Basis { roster, absences: self.host.company()?.absences, losses })
     }
 
     pub(super) fn standing(&self, register: &Register) -> Option<Standing> {
         let (company, now) = (self.host.company()?, self.basis(register)?);
-        let made = lock(&self.state.registers.copies.made).get(&register.gateway).cloned();
+        let made = lock(&self.state.registers.copies.made).get(&register.gateway).map(|it| it.basis.clone());
         let made = made.filter(|it| (it.absences, it.losses) == (company.absences, now.losses));
         Some(Standing {
             run: company.run,
@@ -138,17 +154,17 @@ impl Gateway {
 
     async fn copy(&self, layout: &Layout, register: &Register) -> Result<(), Failure> {
         let (copies, basis) = (&self.state.registers.copies, self.basis(register).ok_or(Failure::UNSURE)?);
-        let former = lock(&copies.made).get(&register.gateway).map(|it| it.nodes.clone());
-        let former = former.filter(|nodes| *nodes != basis.nodes);
+        let former = lock(&copies.made).get(&register.gateway).cloned();
+        let former = former.filter(|it| it.basis.roster != basis.roster);
         let (own, mut others): (Vec<_>, Vec<_>) = register.machines().partition(|it| it.is_this_one);
-        let mut was_whole = self.keepers_noted().await?.get(&register.gateway) == Some(&basis.nodes)
+        let mut was_whole = self.keepers_noted().await?.get(&register.gateway) == Some(&basis.roster)
             || planted::has(Bug::ForgetFormerKeepers);
         others.extend(register.former_machines().filter(|_| !was_whole));
         let mut heard = Heard(own.into_iter().map(|it| (it.clone(), self.standing(register))).collect());
         let mut awaited = BTreeSet::from_iter(others.iter().map(|it| it.name.clone()));
         let pull = async |machine: &Machine| (machine.clone(), self.pull(layout, register, machine).await);
         let mut pulls = FuturesUnordered::from_iter(Vec::from_iter(others.into_iter().map(pull)));
-        while !has_copied_enough(&heard, register, former.as_deref(), was_whole) {
+        while !has_copied_enough(&heard, register, former.as_ref(), was_whole) {
             let Some((machine, outcome)) = pulls.next().await else {
                 awaited.retain(|name| !was_whole || register.machines().any(|it| it.name == *name));
                 lock(&copies.awaited).insert(register.gateway.clone(), awaited);
@@ -161,7 +177,7 @@ impl Gateway {
             }
         }
         let (gateway, noted, losses) =
-            (register.gateway.clone(), basis.nodes.clone(), self.state.book.losses());
+            (register.gateway.clone(), basis.roster.clone(), self.state.book.losses());
         (self.state.book.losses_so_far() == basis.losses).then_some(()).ok_or(Failure::UNSURE)?;
         let note = move |table: &Table| match losses.count() {
             0 => table.note_keepers(&gateway, &noted),
@@ -169,7 +185,7 @@ impl Gateway {
         };
         self.state.book.run(note).await?;
         lock(&copies.awaited).remove(&register.gateway);
-        lock(&copies.made).insert(register.gateway.clone(), basis);
+        lock(&copies.made).insert(register.gateway.clone(), Made { basis, joined: register.joined });
         Ok(())
     }
 
@@ -198,7 +214,7 @@ impl Gateway {
         let reading = move |table: &Table| Ok((table.page_of_ids(after)?, table.keepers_noted()?));
         let (rows, noted) = self.state.book.run(reading).await?;
         let (places, page): (Vec<i64>, _) = rows.into_iter().unzip();
-        let was_whole = noted.get(&register.gateway).is_some_and(|it| it.iter().eq(register.nodes.keys()));
+        let was_whole = noted.get(&register.gateway) == Some(&register.roster());
         let next = Cursor { book, after: places.last().copied().unwrap_or(after) };
         Ok(Reading { page, next, was_whole, ..Reading::default() })
     }
@@ -211,8 +227,12 @@ impl Gateway {
 /// and each of the gateway's machines. So it need not wait for a new node that has yet to be installed.
 ///
 /// The keepers may have changed unseen, and more than once. Every list has had the gateway's node, and the majority of each
-/// has had one of any two nodes that have stayed. Without those, or a book that `was_whole`, it takes every candidate.
-fn has_copied_enough(heard: &Heard, register: &Register, former: Option<&[String]>, was_whole: bool) -> bool {
+/// has had one of any two nodes that have stayed. One has only if no new link can have put it out and a retirement brought
+/// it back. Without those, or a book that `was_whole`, it takes every candidate.
+fn has_copied_enough(heard: &Heard, register: &Register, former: Option<&Made>, was_whole: bool) -> bool {
+    let may_have_returned =
+        former.is_some_and(|it| it.joined != register.joined && it.basis.roster.1 != register.retired);
+    let former = former.map(|it| &it.basis.roster.0);
     let is_own = |node: &&Vec<Machine>| node.iter().any(|it| it.is_this_one);
     let has_all = |node: &[Machine]| node.iter().all(|it| heard.has(it));
     let is_intact = |node: &[Machine]| heard.counts(node, |it| it.is_intact);
@@ -223,7 +243,7 @@ fn has_copied_enough(heard: &Heard, register: &Register, former: Option<&[String
     let stayed = stayed.filter(|it| is_intact(it)).count();
     let has_past = was_whole
         || is_intact(gateway)
-        || stayed >= 2
+        || stayed >= 2 && !may_have_returned
         || covered == all && register.former.iter().all(|it| has_all(it));
     let has_present = covered == all
         || match former {

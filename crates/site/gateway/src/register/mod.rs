@@ -33,10 +33,38 @@ pub struct Register {
     /// By their names.
     pub nodes: BTreeMap<String, Vec<Machine>>,
     /// The machines of each other node that [may have kept it](Self::candidates).
-    pub former: Vec<Vec<Machine>>,
+    former: Vec<Vec<Machine>>,
+    /// How many nodes have been linked to the gateway, plus how many have been gateways. It only rises.
+    joined: usize,
+    /// Likewise [how many of them have retired](Self::retirements).
+    retired: usize,
 }
 
+/// A register's keepers, and its [retirements](Register::retirements). The keepers of an earlier map can come together
+/// again, but never with the same count.
+pub type Roster = (Vec<String>, usize);
+
 impl Register {
+    /// `neighbours` are all that have been linked to the gateway, retired or not. `node` gives one's name and machines.
+    pub fn new<N: Copy + Ord>(
+        gateway: N,
+        neighbours: &BTreeSet<N>,
+        gateways: &BTreeSet<N>,
+        is_retired: impl Fn(&N) -> bool,
+        node: impl Fn(N) -> (String, Vec<Machine>),
+    ) -> Self {
+        let near = || neighbours.iter().copied();
+        let keepers = Self::keepers(gateway, near(), gateways, &is_retired);
+        let former = &Self::candidates(near(), gateways, &is_retired) - &keepers;
+        Self {
+            gateway: node(gateway).0,
+            nodes: keepers.into_iter().map(&node).collect(),
+            former: former.into_iter().map(|it| node(it).1).collect(),
+            joined: neighbours.len() + gateways.len(),
+            retired: Self::retirements(near(), gateways, is_retired),
+        }
+    }
+
     /// The nodes that keep one: the gateway's and three that have been linked to it, as far as they are not retired. Other
     /// gateways make up a third, so that retirements pass the IDs on.
     pub fn keepers<N: Copy + Ord>(
@@ -63,6 +91,15 @@ impl Register {
         is_retired: impl Fn(&N) -> bool,
     ) -> BTreeSet<N> {
         neighbours.into_iter().chain(gateways.iter().copied()).filter(|it| !is_retired(it)).collect()
+    }
+
+    /// How many nodes that may have kept one have retired.
+    pub fn retirements<N: Copy + Ord>(
+        neighbours: impl IntoIterator<Item = N>,
+        gateways: &BTreeSet<N>,
+        is_retired: impl Fn(&N) -> bool,
+    ) -> usize {
+        Self::candidates(neighbours, gateways, |it| !is_retired(it)).len()
     }
 
     /// How many nodes must store an ID.
@@ -92,8 +129,9 @@ impl Register {
     }
 
     /// What two machines must agree on. They need not agree on a node's machines, since those speak for each other.
-    fn terms(&self) -> (&str, Vec<&str>) {
-        (&self.gateway, self.nodes.keys().map(String::as_str).collect())
+    fn roster(&self) -> Roster {
+        let retired = if planted::has(Bug::KeepersByName) { 0 } else { self.retired };
+        (self.nodes.keys().cloned().collect(), retired)
     }
 }
 
@@ -112,7 +150,7 @@ pub struct Registers {
 
 impl Registers {
     pub fn set(&self, registers: Vec<Register>) {
-        let terms = Vec::from_iter(registers.iter().map(Register::terms));
+        let terms = Vec::from_iter(registers.iter().map(|it| (&it.gateway, it.roster())));
         let digest = Sha256::digest(serde_json::to_vec(&terms).expect("they are plain data"));
         let digest = u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer"));
         self.copies.retain(&registers);

@@ -12,9 +12,9 @@ use super::core::bytes_of;
 use super::stranger::{new_key, pair, second_pair, send, void};
 use super::world::{ANNEXES, Server, World, empty_disk, ms, pairs};
 use super::{SETTLING, shows, where_first, with_a_gate_of};
-use crate::Pair;
 use crate::messages::Status::{self, Failed, Relayed};
 use crate::planted::Bug;
+use crate::{Failure, Pair};
 
 type Key = (Uuid, Secret);
 
@@ -233,6 +233,89 @@ fn after_a_blackout_no_former_keeper_is_needed_again() {
         assert_eq!(status(world, 0, &pair("alice"), &key).await, Some(Failed));
         assert_eq!(status(world, 0, &pair("alice"), &new_key(2)).await, Some(Relayed));
     });
+}
+
+/// K2140. `annex-a` takes the place of `south`, which comes back when `annex-a` retires. `south` and `annex-c` miss all
+/// that, since they are down or cut off, and the gateway then loses its book.
+#[test]
+fn keepers_that_come_together_again_copy_what_was_stored_meanwhile() {
+    for stay_up in [false, true] {
+        shows(Bug::KeepersByName, has_no_standby, async |world| {
+            let link = |names: &[&'static str]| {
+                world.amend(0, |network| {
+                    network.servers.extend(names.iter().map(|name| (name.to_string(), Server::new())));
+                    network.linked.extend(names);
+                });
+                names.iter().for_each(|name| world.boot(0, name));
+            };
+            move_bob(world);
+            link(&["annex-c"]);
+            sleep(SETTLING).await;
+            let absent = ["annex-c", "south"];
+            for name in absent {
+                cut(world, name, true);
+                world.regroup(0, name, |it| it.hears_no_change = true);
+                if !stay_up {
+                    world.kill(0, name);
+                }
+            }
+            link(&["annex-a"]);
+            let key = relay(world, &pair("bob"), 1).await;
+            world.amend(0, |network| _ = network.retired.insert("annex-a"));
+            ["annex-a", "gate", "north"].iter().for_each(|name| world.kill(0, name));
+            for name in absent {
+                world.regroup(0, name, |it| (it.is_cut, it.hears_no_change) = (false, false));
+                if !stay_up {
+                    world.boot(0, name);
+                }
+            }
+            world.amend(0, |_| {});
+            restart(world, "gate", true).await;
+            assert_ne!(status(world, 0, &pair("alice"), &key).await, Some(Relayed));
+            restart(world, "north", false).await;
+            assert_eq!(status(world, 0, &pair("alice"), &key).await, Some(Failed));
+            assert_eq!(status(world, 0, &pair("alice"), &new_key(2)).await, Some(Relayed));
+        });
+    }
+}
+
+/// Only `--force` retires most of a register's keepers at once.
+#[test]
+fn an_id_would_outlive_every_disk_that_had_it() {
+    keybraid_bugs::open_bug("K677", "taken for a new key", || {
+        where_first(has_no_standby, async |world| {
+            move_bob(world);
+            sleep(SETTLING).await;
+            cut(world, "south", true);
+            let key = relay(world, &pair("bob"), 1).await;
+            world.amend(0, |network| network.retired.extend(["gate", "north"]));
+            ["gate", "north"].iter().for_each(|name| world.kill(0, name));
+            cut(world, "south", false);
+            sleep(SETTLING).await;
+            let again = status(world, 0, &second_pair("alice"), &key).await;
+            assert_ne!(again, Some(Relayed), "it was taken for a new key");
+        });
+    });
+}
+
+/// L78. The core has the pad throughout, as once a stopped copy has given it back. The key's other part is its row.
+#[test]
+fn a_peers_key_outlives_a_restore_if_any_disk_that_was_sent_its_row_does() {
+    for spared in [Some("gate"), Some("city"), None] {
+        where_first(has_no_standby, async |world| {
+            let (pair, key) = (pair("alice"), relay(world, &pair("alice"), 1).await);
+            world.names(0).iter().for_each(|name| world.kill(0, name));
+            for name in world.names(0) {
+                if spared != Some(&name) {
+                    world.regroup(0, &name, |it| it.disk = empty_disk());
+                }
+                world.boot(0, &name);
+            }
+            sleep(SETTLING).await;
+            let outcome = dec_keys(world, 0, &pair, &[key.0], None).await.map(drop);
+            assert_eq!(outcome, spared.map(drop).ok_or(Failure::NotFound), "{spared:?}");
+        });
+    }
 }
 
 /// K1093.

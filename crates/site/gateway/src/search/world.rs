@@ -50,11 +50,20 @@ pub struct Server {
     /// From its next start.
     pub version_4_ids: bool,
     pub absences: u64,
+    /// It keeps the registers of the map that it has.
+    pub hears_no_change: bool,
 }
 
 impl Server {
     pub fn new() -> Self {
-        Self { disk: empty_disk(), run: None, is_cut: false, version_4_ids: false, absences: 0 }
+        Self {
+            disk: empty_disk(),
+            run: None,
+            is_cut: false,
+            version_4_ids: false,
+            absences: 0,
+            hears_no_change: false,
+        }
     }
 }
 
@@ -247,7 +256,9 @@ impl World {
     pub fn amend(&self, number: usize, change: impl FnOnce(&mut Network)) {
         change(&mut self.network(number));
         let pairs = self.network(number).listed();
-        self.gateways(number).iter().for_each(|gateway| gateway.catch_up(pairs.clone()));
+        let hearing = |it: &Server| it.run.clone().filter(|_| !it.hears_no_change);
+        let runs = Vec::from_iter(self.network(number).servers.values().filter_map(hearing));
+        runs.iter().for_each(|(_, gateway)| gateway.catch_up(pairs.clone()));
     }
 
     pub fn gateways(&self, number: usize) -> Vec<Gateway> {
@@ -289,13 +300,10 @@ impl Network {
         let gateways = self.gateways();
         let register = |&gateway: &&'static str| {
             let is_retired = |it: &&str| self.retired.contains(it);
-            let near =
-                || self.linked.iter().copied().filter(|_| gateway == "gate").chain(neighbours(gateway));
-            let keepers = Register::keepers(gateway, near(), &gateways, is_retired);
-            let former = &Register::candidates(near(), &gateways, is_retired) - &keepers;
-            let former = former.into_iter().map(|node| self.machines(node, asker)).collect();
-            let nodes = keepers.into_iter().map(|node| (node.into(), self.machines(node, asker))).collect();
-            Register { gateway: gateway.into(), nodes, former }
+            let near = self.linked.iter().copied().filter(|_| gateway == "gate").chain(neighbours(gateway));
+            Register::new(gateway, &near.collect(), &gateways, is_retired, |node| {
+                (node.into(), self.machines(node, asker))
+            })
         };
         gateways.iter().map(register).collect()
     }

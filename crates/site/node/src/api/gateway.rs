@@ -61,9 +61,11 @@ impl Api {
     /// Only an operator's status waits for the book, so that no probe of health does.
     pub(super) async fn read_book_into(&self, report: &mut GatewayReport) {
         let gateway = self.keys.gateway();
-        let reading = async { tokio::try_join!(gateway.peers_owing(), gateway.keepers_noted()) };
-        if let Ok(Ok((peers, keepers))) = tokio::time::timeout(BOOK_LIMIT, reading).await {
+        let reading =
+            async { tokio::try_join!(gateway.peers_owing(), gateway.keepers_noted(), gateway.ids_kept_s()) };
+        if let Ok(Ok((peers, keepers, kept_s))) = tokio::time::timeout(BOOK_LIMIT, reading).await {
             (report.peers_owing, report.keepers_noted, report.is_book_unread) = (peers, keepers, false);
+            report.ids_kept_s = Some(kept_s);
         }
     }
 
@@ -81,6 +83,7 @@ impl Api {
             awaited_books: gateway.awaited_books(),
             peers_owing: Default::default(),
             keepers_noted: Default::default(),
+            ids_kept_s: None,
             is_book_unread: true,
             upgrade: (!gateway.host.is_finalised()).then(upgrade),
         }

@@ -129,13 +129,9 @@ impl Host for KeyService {
         let (gateways, topology) = (BTreeSet::from_iter(config.directory.gateways()), &config.core.topology);
         let register = |&gateway: &NodeId| {
             let is_retired = |node: &NodeId| topology.retired.contains(node);
-            let neighbours = topology.ever_linked_to(gateway);
-            let keepers = Register::keepers(gateway, neighbours.clone(), &gateways, is_retired);
-            let former = &Register::candidates(neighbours, &gateways, is_retired) - &keepers;
-            let former = former.into_iter().map(|node| machines_of(&config, node)).collect();
-            let nodes =
-                keepers.into_iter().map(|node| (config.name(node).into(), machines_of(&config, node)));
-            Register { gateway: config.name(gateway).into(), nodes: nodes.collect(), former }
+            Register::new(gateway, &topology.neighbours_so_far(gateway), &gateways, is_retired, |node| {
+                (config.name(node).into(), machines_of(&config, node))
+            })
         };
         gateways.iter().map(register).collect()
     }
