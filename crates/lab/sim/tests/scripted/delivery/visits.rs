@@ -5,7 +5,7 @@ use keybraid_core::{
     Served,
 };
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Delivery, DiskFate};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 
 use crate::moves::relocate;
 use crate::net::*;
@@ -43,6 +43,28 @@ fn assert_finished(net: &mut Net, pair: &Pair, keys: &Served) {
 fn endings(net: &mut Net) -> Vec<AuditEvent> {
     let events = net.world().trail(A.into()).iter().map(|entry| entry.event);
     events.filter(|event| matches!(event, AuditEvent::Expired | AuditEvent::Unknown)).collect()
+}
+
+/// K2141. Only the former home knows that the key was read, and it is silent when the slave asks once more.
+#[test]
+fn a_guest_goes_once_a_holder_that_was_silent_says_that_its_key_is_finished() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    net.wait(SECOND);
+    let cut = net.begin(Fault::Partition(Partition::of(vec![B])));
+    net.within(10 * SECOND, |net| net.collect(&pair, &keys).is_ok());
+    net.wait(SECOND);
+    let down = net.kill(B, DiskFate::Kept);
+    net.end(cut);
+    move_slave(&mut net, &mut mover, &mut pair, R1);
+    net.within(5 * SECOND, |net| {
+        net.collect_with(&pair, &keys, Delivery::Broken);
+        net.disk_holds(R1, keys.keys[0].1.expose())
+    });
+    net.wait(5 * SECOND);
+    net.end(down);
+    net.wait(SECOND);
+    assert_finished(&mut net, &pair, &keys);
 }
 
 #[test]

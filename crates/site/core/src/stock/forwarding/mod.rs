@@ -31,6 +31,8 @@ const ASK_EVERY: Micros = 200 * MILLISECOND;
 const HEAD_START: Micros = 100 * MILLISECOND;
 /// A node that lacked a key may have been sent it again since.
 const ANSWERS_LAST: Micros = 2 * SECOND;
+/// A holder that has yet to answer is asked this often, whether or not the slave calls.
+const REMIND_EVERY: Micros = 5 * SECOND;
 /// How long a key is awaited.
 const PROMISE_LASTS: Micros = 10 * SECOND;
 
@@ -354,6 +356,23 @@ impl Seeker {
             }
         }
         Word::Live { may_be_marked: is_in_doubt || takes_one_path && is_marked }
+    }
+
+    /// A holder that was silent may be the only one to know that a guest's key is finished, and its slave may never call
+    /// again. Returns the questions that are due.
+    pub fn remind_unheard(&mut self, env: &Env) -> Vec<(StockId, ForwardingMessage)> {
+        let mut due = Vec::new();
+        for Promise { claim, arrived, unheard, .. } in self.promises.values_mut() {
+            let (Some(stays), Some((_, grade))) = (*arrived, claim.id.origin()) else { continue };
+            for (&source, next_ask) in unheard {
+                if env.now >= *next_ask + REMIND_EVERY && !env.is_retired(source) {
+                    *next_ask = env.now;
+                    let stock = StockId { source, destination: env.me(), grade };
+                    due.push((stock, ForwardingMessage::Seek(claim.clone(), stays as u32, false)));
+                }
+            }
+        }
+        due
     }
 
     pub fn on_time_left(&mut self, env: &Env, from: NodeId, untagged: KeyId, left: Micros) {
