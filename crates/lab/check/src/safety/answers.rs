@@ -104,11 +104,11 @@ impl Safety {
         }
     }
 
-    /// Whether every node that knew the keys' token has lost its disk: their source, its recorder, and their destination
-    /// or keepers. Only the wire shows who those were.
+    /// Whether every node that knew the keys' token has lost its disk: their source, its recorder, and any keepers. Only
+    /// the wire shows who those were. No destination is sent a token, so it counts only in place of a recorder.
     fn lost_every_record(&self, &Exchange { id, ends, asked_s, acknowledged_s, .. }: &Exchange) -> bool {
         let keepers = self.pads(id).iter().map(|(stock, _)| stock.destination);
-        let mut others = keepers.chain([ends.1]).chain(self.recorder(id));
+        let mut others = keepers.chain([self.recorder(id).unwrap_or(ends.1)]);
         let has_second_disk =
             ends.0 != ends.1 || self.recorder(id).is_some() || self.outages.standbys.contains(&ends.0);
         self.has_wire
@@ -294,13 +294,12 @@ mod tests {
     #[test]
     fn new_keys_for_a_retry_are_excused_only_if_every_holder_has_lost_its_disk() {
         for (destination, keepers) in [(OTHERS[0], &[][..]), (SOURCE, &OTHERS)] {
-            let mut holders = [&[SOURCE, RECORDER, destination], keepers].concat();
-            holders.sort();
-            holders.dedup();
+            let holders = [&[SOURCE, RECORDER], keepers].concat();
             for has_standby in [false, true] {
                 assert!(is_excused(destination, keepers, has_standby, &holders));
                 for kept in &holders {
-                    let lost = Vec::from_iter(holders.iter().copied().filter(|node| node != kept));
+                    let all = [SOURCE, RECORDER].into_iter().chain(OTHERS);
+                    let lost = Vec::from_iter(all.filter(|node| node != kept));
                     assert!(!is_excused(destination, keepers, has_standby, &lost), "{kept:?} has its disk");
                 }
             }
