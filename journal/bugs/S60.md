@@ -20,4 +20,4 @@ Lower classes get `shortage` at once meanwhile. To serve them sooner would be to
 
 Keys that go again now take parts of up to 512 bytes where a link has that, and not 32. The slave then gets its keys within the limit, but lower classes still wait beyond it.
 
-**Tests.** `a_call_that_lacks_one_pad_does_not_waste_the_other` in `scripted/keepers.rs`. `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs` has the open seed.
+**Tests.** `a_call_that_lacks_one_pad_does_not_waste_the_other` in `scripted/keepers.rs`. `a_thin_link_would_serve_lower_classes_while_keys_follow_a_slave` in `scripted/restoring.rs` stages what is left, and is expected to fail.

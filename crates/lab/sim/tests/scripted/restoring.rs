@@ -151,6 +151,48 @@ fn a_thin_link_would_serve_live_calls_while_it_carries_second_copies() {
     keybraid_bugs::open_bug("S76", "Some(Shortage)", || assert_eq!(refused, None));
 }
 
+/// A critical pair within a site with a standby has left 100 kB of keys, which cost no link key. Its slave moves, and asks for
+/// them over two links that make 1.6 kB a second.
+#[test]
+fn a_thin_link_would_serve_lower_classes_while_keys_follow_a_slave() {
+    let refusal_after = |moves: bool| {
+        let mut net = Net::cold_on(&[
+            (A, R1, 12.6),
+            (A, R2, 12.6),
+            (R1, R3, 99.0),
+            (R2, R3, 99.0),
+            (R3, R4, 99.0),
+            (R4, B, 99.0),
+        ]);
+        net.world().add_standby(A);
+        let mut critical = Pair::new(1, A, A).with(|it| {
+            (it.key_bytes, it.grade.priority, it.grade.shielded) = (1024, Priority::Critical, true)
+        });
+        let normal = Pair::new(0, A, R3).with(|it| (it.key_bytes, it.grade.shielded) = (1024, true));
+        net.wait(10 * SECOND);
+        let mut waiting = Vec::from_iter((0..100).map(|_| net.ask(&critical).unwrap()));
+        if moves {
+            relocate(&mut net, &mut Mover::default(), &critical.request.slave, A, R3);
+            critical.request.slave_node = R3;
+        }
+        let (until, mut reply) = (net.now() + 30 * SECOND, None);
+        while net.now() < until {
+            let calls = Vec::from_iter(waiting.iter().map(|keys| {
+                net.world().call(critical.request.slave_node, critical.collection(keys), Delivery::Whole)
+            }));
+            net.wait(SECOND);
+            let mut answers = calls.into_iter().map(|call| net.answers.remove(&call).flatten().unwrap());
+            waiting.retain(|_| answers.next().unwrap().is_err());
+            reply = Some(net.ask(&normal));
+        }
+        assert!(waiting.len() < 90, "the slave's keys do not come");
+        refusal(&reply.unwrap())
+    };
+    assert_eq!(refusal_after(false), None);
+    let refused = refusal_after(true);
+    keybraid_bugs::open_bug("S60", "Some(Shortage)", || assert_eq!(refused, None));
+}
+
 /// The link key that each byte of 500 lost shielded keys costs on each link, if those are dry and make so much.
 fn cost_of_resending(kbps: f64) -> f64 {
     let mut net = Net::cold_on(&[(A, R1, kbps), (A, R2, kbps), (R1, R3, kbps), (R2, R3, kbps)]);
