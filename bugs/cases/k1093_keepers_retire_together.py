@@ -2,7 +2,7 @@
 
 import tomllib
 
-from bugs.rig import Faults, Shape, bug, diamond, links, stage, wait_for
+from bugs.rig import Faults, Shape, bug, diamond, links, stage
 from bugs.rig.foreign import ZOE, beside_a_peer, new_keys, wait_for_books
 from bugs.rig.shapes import toml
 
@@ -37,8 +37,9 @@ def one_by_one(control: bool) -> Faults:
         if not control:
             stage(net.client("alice").collect("zoe", peer.relay(new_keys()), 30) == "ok", "Alice collects her key")
         net.must("revoke", "zoe")
-        for node in "east", "x":
-            wait_for(f"{node} to retire", lambda: net.admin("retire-node", node).returncode == 0)  # noqa: B023
+        # This peer acknowledges no void. The gateway's two neighbours stay, so no ID is lost with it.
+        net.must("retire-node", "east", "--force")
+        net.must("retire-node", "x")
         said = net.admin("retire-node", "y")
         if control and said.returncode != 0:
             yield f"a last keeper with no IDs was kept: {said.stderr}"

@@ -32,8 +32,12 @@ impl Deployment {
         }
 
         let links = BTreeSet::from_iter(self.map.links.iter().map(MapLink::identity));
-        // The retirement of a node covers its links.
-        let gone = saved.links.iter().filter(|link| link.ends.iter().all(|end| self.node_id(end).is_ok()));
+        // The retirement of a node covers its links. But only a gateway's links say who keeps its register.
+        let gateways = Vec::from_iter(self.all_gateways().into_iter().map(|it| self.name(it).to_owned()));
+        let gone = saved.links.iter().filter(|link| {
+            link.ends.iter().all(|end| self.node_id(end).is_ok())
+                || link.ends.iter().any(|end| gateways.contains(end))
+        });
         let gone = Vec::from_iter(gone.map(MapLink::identity).filter(|link| !links.contains(link)));
         let Withdrawn { links: retired, pads, .. } = &mut self.map.withdrawn;
         retired.extend(gone.into_iter().filter(|link| !pads.contains(link)));
