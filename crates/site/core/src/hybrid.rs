@@ -14,6 +14,8 @@ use zeroize::Zeroize;
 use crate::planted::{self, Bug};
 use crate::{KeyId, NodeId};
 
+const LABEL: &[u8] = b"keybraid hybrid";
+
 /// On the heap, so that moves leave no copies.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Mixer(pub Box<[u8; 32]>);
@@ -61,7 +63,9 @@ impl Mixer {
 
     /// From a node's own mask. No other node can make it for this text.
     pub(crate) fn voucher(&self, text: &[u8]) -> [u8; 16] {
-        *self.derive(Use::Voucher, text).0.first_chunk().expect("it has 32 bytes")
+        // This is HKDF's first block, which each key with a token needs. The library's takes twice as long.
+        let block = crate::mac::mac(&*self.0, &[LABEL, &[Use::Voucher as u8], text, &[1]]);
+        *block.first_chunk().expect("it has 32 bytes")
     }
 
     fn derive(&self, purpose: Use, context: &[u8]) -> Self {
@@ -105,7 +109,7 @@ impl Mixer {
         take: impl FnOnce(hkdf::Okm<Kind>) -> T,
     ) -> T {
         let mixer = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &*self.0);
-        let info: [&[u8]; 3] = [b"keybraid hybrid", &[purpose as u8], context];
+        let info: [&[u8]; 3] = [LABEL, &[purpose as u8], context];
         take(mixer.expand(&info, kind).expect("HKDF can give this much"))
     }
 }
@@ -140,5 +144,16 @@ impl KeyStreams {
     /// XORs the stream in. An untagged ID ends in 43 zeros, so no key's counters reach another's.
     pub fn mix(&self, id: KeyId, key: &mut [u8]) {
         self.0.mix(id.untagged().0.into_bytes(), key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voucher_is_derived_as_all_else_is() {
+        let mask = Mixer(Box::new([7; _]));
+        assert_eq!(mask.voucher(b"a deed"), mask.derive(Use::Voucher, b"a deed").0[..16]);
     }
 }
