@@ -51,6 +51,8 @@ pub(crate) struct TrailCopies {
     /// All that no recorder is known to have stored, but for those that are spilled.
     waiting: BTreeMap<Serial, Waiting>,
     by_key: BTreeSet<(KeyId, Serial)>,
+    /// Later ones, each with its commit, while a standby is all that they wait for. No reply need look at these.
+    for_standby: VecDeque<(AuditEntry, u64)>,
     next: Serial,
     /// These go in the session's next message, and those of the backlog a part at a time.
     fresh: BTreeSet<Serial>,
@@ -95,7 +97,17 @@ impl TrailCopies {
     }
 
     pub fn add(&mut self, entry: &AuditEntry, commit: u64) {
-        self.add_copy(entry, commit, false);
+        match self.has_standby && !self.is_wanted {
+            true => self.for_standby.push_back((entry.clone(), commit)),
+            false => self.add_copy(entry, commit, false),
+        }
+    }
+
+    /// A standby may not store them after all, or a recorder is to.
+    fn keep_those_for_standby(&mut self) {
+        while let Some((entry, commit)) = self.for_standby.pop_front() {
+            self.add_copy(&entry, commit, false);
+        }
     }
 
     /// The sheaves to erase.
@@ -202,7 +214,10 @@ impl TrailCopies {
     /// While they are not, it keeps only those that a standby may yet fail to store.
     pub fn set_wanted(&mut self, is_wanted: bool) {
         self.is_wanted = is_wanted;
-        if !is_wanted {
+        if is_wanted {
+            self.keep_those_for_standby();
+        } else {
+            while self.for_standby.pop_front_if(|(_, commit)| *commit <= self.durable).is_some() {}
             self.spent.extend(self.spilled.give_up());
             while let Some((&serial, _)) =
                 self.waiting.first_key_value().filter(|(_, it)| it.commit <= self.durable)
@@ -215,6 +230,9 @@ impl TrailCopies {
     /// Whether commits wait for a standby, as those did that have ended since the last call.
     pub fn set_standby(&mut self, has_standby: bool) {
         self.has_standby = has_standby;
+        if !has_standby {
+            self.keep_those_for_standby();
+        }
         let ended =
             self.waiting.range_mut(self.uncommitted_from..).take_while(|(_, it)| it.commit <= self.durable);
         for (serial, it) in ended {
@@ -224,6 +242,7 @@ impl TrailCopies {
 
     /// What the last recorder may not have stored goes to the next. Replies that wait will ask for theirs again.
     pub fn on_new_session(&mut self) {
+        self.keep_those_for_standby();
         self.waiting.values_mut().for_each(|it| it.is_hurried = false);
         self.backlog = self.waiting.keys().copied().collect();
         (self.fresh, self.unstored, self.wants_sync, self.is_far) = Default::default();
