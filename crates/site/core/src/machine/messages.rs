@@ -98,14 +98,15 @@ pub(crate) struct Lead {
     pub nonce: u64,
 }
 
+/// A commit's are encoded from references.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum Order<Name = RecordKey, Value = Secret, Entry = AuditEntry> {
     /// Gather all writes from here to `Copied`. They make up the whole disk.
     Copy,
     Copied,
     /// Part of a commit, or of a copy.
-    Write(RecordKey, Option<Secret>),
-    Audit(AuditEntry),
+    Write(Name, Option<Value>),
+    Audit(Entry),
     Commit,
     Reply(RequestId, Result<Served, Denied>),
     /// Answers [`Call::Expect`] with the bytes in that stock.

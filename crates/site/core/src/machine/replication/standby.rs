@@ -9,7 +9,7 @@ use crate::machine::lateness::Transit;
 use crate::machine::messages::{Candidate, Follow, Lead, Order, ToPartner};
 use crate::machine::port::Port;
 use crate::wire::{AFTER_0_4, RunId};
-use crate::{Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, SECOND, Secret};
+use crate::{AuditEntry, Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, SECOND, Secret};
 
 /// A standby takes over once a beat is overdue, so a machine beats faster while it has calls to serve.
 pub(in crate::machine) const IDLE_BEAT: Micros = 45 * MILLISECOND;
@@ -32,6 +32,8 @@ pub(in crate::machine) type Mark = u64;
 
 /// A partner that has confirmed or synced this much has all that came before its session.
 pub(in crate::machine) const FIRST_MARK: Mark = 1;
+
+type Borrowed<'a> = Order<&'a RecordKey, &'a Secret, &'a AuditEntry>;
 
 struct Copying {
     after: Bound<RecordKey>,
@@ -98,7 +100,7 @@ impl Standby {
             is_rejoining: false,
             sent: 0,
             received: 0,
-            orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Order::Copy))),
+            orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Borrowed::Copy))),
             order_bytes: 0,
             sent_at: port.time(),
             beat: IDLE_BEAT,
@@ -125,7 +127,7 @@ impl Standby {
         self.sent + 1
     }
 
-    pub fn push(&mut self, port: &mut Port, order: Order) {
+    pub fn push(&mut self, port: &mut Port, order: Borrowed) {
         if self.order_bytes >= MESSAGE_BYTES {
             self.send(port);
         }
@@ -139,8 +141,8 @@ impl Standby {
     }
 
     pub fn commit(&mut self, port: &mut Port, batch: &Batch) -> Mark {
-        let entries = batch.audit.iter().cloned().map(Order::Audit);
-        let writes = batch.writes.iter().map(|(key, value)| Order::Write(key.clone(), value.clone()));
+        let entries = batch.audit.iter().map(Order::Audit);
+        let writes = batch.writes.iter().map(|(key, value)| Order::Write(key, value.as_ref()));
         entries.chain(writes).chain([Order::Commit]).for_each(|order| self.push(port, order));
         // The standby speaks when it has stored this.
         self.sent + 1
@@ -184,7 +186,7 @@ impl Standby {
     fn copy_part(&mut self, port: &mut Port, records: &Records, after: Bound<RecordKey>) {
         let mut bytes = 0;
         for (key, value) in records.range((after, Bound::Unbounded)) {
-            self.push(port, Order::Write(key.clone(), Some(Secret::clone(value))));
+            self.push(port, Order::Write(key, Some(value)));
             bytes += key.len() + value.len();
             if bytes >= COPY_PART_BYTES {
                 if port.config.topology.allows(AFTER_0_4) {
