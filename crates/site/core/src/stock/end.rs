@@ -394,7 +394,7 @@ impl End {
         }
         shared.pool.advance(cx.env, &mut shared.channel);
         shared.channel.release(cx.env);
-        LedgerSync::send_owners(cx.env.now, &mut cx.common.ledger, shared);
+        LedgerSync::send_owners(cx.env, &mut cx.common.ledger, shared);
         LedgerSync::send_drops(&mut cx.common.ledger, shared);
         self.ledger_sync.report(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);

@@ -34,12 +34,12 @@ impl End {
                 }
             }
             (Compared, _) => self.ledger_sync.is_peer_in_step = true,
-            (ReadUnder(keys), _) => {
-                keys.into_iter().for_each(|(id, token)| _ = common.ledger.on_read_under(shared.id, id, token))
-            }
+            (ReadUnder(keys), _) => keys
+                .into_iter()
+                .for_each(|(id, token)| common.ledger.on_reported(env, (shared.id, id), Some(token))),
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => {
-                ids.into_iter().for_each(|id| common.ledger.on_sent_elsewhere(shared.id, id))
+                ids.into_iter().for_each(|id| common.ledger.on_reported(env, (shared.id, id), None))
             }
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
             (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared, keys),

@@ -46,10 +46,7 @@ impl Ledger {
         }
         match &stored.issued {
             Some(issued) if !stored.stage.is_read() && stock.source == me => {
-                self.pairs.load(0, issued, stored.stage.is_handed_over());
-                if stored.stage.is_abandoned() {
-                    self.pairs.on_abandoned(issued);
-                }
+                self.pairs.load(0, issued, &stored.stage);
                 if stored.promise == Promise::Unseen {
                     self.pairs.on_unseen(0, issued);
                 }

@@ -13,6 +13,8 @@ use crate::{CollectRequest, KeyId, Micros, SECOND};
 
 /// By then the source has heard that most keys are finished.
 const TOLD_AFTER: Micros = 2 * SECOND;
+/// When an owner is due that the other end lacks.
+const ASKED_FOR: Micros = 0;
 /// Bounds what a lying peer can cost.
 const MAX_NAME_BYTES: usize = 1024;
 const ASKED_EVERY: Micros = 5 * SECOND;
@@ -41,16 +43,24 @@ impl Accounts {
             (!stored.stage.is_handed_over() || stored.stage.is_read()) && stored.issued.is_some()
         });
         if is_known {
-            self.account(stock).untold_owners.push_front((0, untagged));
+            self.account(stock).untold_owners.push_front((ASKED_FOR, untagged));
         }
         is_known
     }
 
-    pub fn take_owners_due(&mut self, now: Micros, stock: StockId) -> Vec<KeyClaim> {
+    /// A destination that has handed a key over has stored whose it is. Only one that has said that it lacks that is told.
+    pub fn take_owners_due(&mut self, env: &Env, stock: StockId) -> Vec<KeyClaim> {
+        let is_known = |HeldKey { stored, .. }: &HeldKey| {
+            stored.stage.is_handed_over()
+                && stored.issued.as_ref().is_some_and(|it| env.config.moves.of(&it.slave).is_none())
+        };
         let mut claims = Vec::new();
-        while let Some((_, untagged)) = self.account(stock).untold_owners.pop_front_if(|(due, _)| *due <= now)
+        while let Some((due, untagged)) =
+            self.account(stock).untold_owners.pop_front_if(|(due, _)| *due <= env.now)
         {
-            claims.extend(self.owner(stock, untagged));
+            if due == ASKED_FOR || !self.get(stock, untagged).is_some_and(is_known) {
+                claims.extend(self.owner(stock, untagged));
+            }
         }
         claims
     }

@@ -12,9 +12,10 @@
 //! A key that a refused call took for its token is **unseen**. That is no fault of the master's, so it counts towards
 //! neither. A pair with many is only slowed while its calls go on being refused.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::{ByName, Ending, Issued};
+use super::{ByName, Ending, Issued, Stage};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::{
     AlarmKind, AlarmSubject, AppName, FullQuota, Grade, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros,
@@ -28,11 +29,25 @@ const SQUEEZED_QUOTA: u32 = 2 * MAX_KEYS_PER_REQUEST;
 /// A pair with more than a quota of unseen keys takes none for a new token within this long of leaving another.
 const PAUSE_AFTER_UNSEEN: Micros = SECOND;
 
+/// A hub has too many for its cache, so this is all that a rekey touches if its slave reads on.
 #[derive(Default)]
 struct Pair {
     last_issued: KeyId,
     last_issued_at: Micros,
-    awaited: BTreeSet<KeyId>,
+    /// In order.
+    awaited: VecDeque<KeyId>,
+    /// Of all that this run has issued to it, a bit for each [code](Grade::code).
+    grades: u8,
+    /// Where the last of the awaited keys went.
+    slave_node: Option<NodeId>,
+    /// How often its applications had moved by then.
+    moves: u32,
+    /// `None` if it would be empty, but for a moment.
+    others: Option<Box<Others>>,
+}
+
+#[derive(Default)]
+struct Others {
     passed: BTreeSet<KeyId>,
     unread: BTreeSet<KeyId>,
     abandoned: BTreeSet<KeyId>,
@@ -40,12 +55,6 @@ struct Pair {
     abandoned_in_turn: VecDeque<KeyId>,
     unseen: BTreeSet<KeyId>,
     last_unseen_at: Micros,
-    /// Of all that this run has issued to it.
-    grades: BTreeSet<Grade>,
-    /// Where the last of the awaited keys went.
-    slave_node: Option<NodeId>,
-    /// How often its applications had moved by then.
-    moves: usize,
     /// The slave's node, and the number of keys that were refused, until there is room for them.
     refused: Option<(NodeId, u32)>,
 }
@@ -53,18 +62,14 @@ struct Pair {
 #[derive(Default)]
 struct Master {
     keys: u32,
-    by_slave: ByName<AppName, Pair>,
+    pairs: u32,
     /// Every slave whose pair has abandoned keys to spare, among some that no longer have.
     spare: BTreeSet<AppName>,
 }
 
-impl Pair {
-    fn uncollected(&self) -> u32 {
-        (self.awaited.len() + self.passed.len()) as u32
-    }
-
-    fn held(&self) -> u32 {
-        self.uncollected() + (self.unread.len() + self.abandoned.len()) as u32
+impl Others {
+    fn counted(&self) -> u32 {
+        (self.passed.len() + self.unread.len() + self.abandoned.len()) as u32
     }
 
     /// Its oldest abandoned key, unless it has only a few batches of them.
@@ -74,62 +79,101 @@ impl Pair {
         }
         std::iter::from_fn(|| self.abandoned_in_turn.pop_front()).find(|id| self.abandoned.remove(id))
     }
+}
 
-    fn has_room(&self, env: &Env, masters_keys: u32, count: u32) -> bool {
-        let quota = env.config.limits.quota_keys;
+impl Pair {
+    fn others(&mut self) -> &mut Others {
+        self.others.get_or_insert_default()
+    }
+
+    fn held(&self) -> u32 {
+        self.awaited.len() as u32 + self.others.as_ref().map_or(0, |others| others.counted())
+    }
+
+    fn take_awaited(&mut self, id: KeyId) -> Option<KeyId> {
+        self.awaited.remove(self.awaited.binary_search(&id).ok()?)
+    }
+
+    /// Takes it out of those that its slave has yet to be sent.
+    fn take_uncollected(&mut self, id: KeyId) -> Option<KeyId> {
+        self.take_awaited(id).or_else(|| self.others.as_mut()?.passed.take(&id))
+    }
+
+    /// With no ID, all that are awaited.
+    fn pass_before(&mut self, later: Option<KeyId>) {
+        while let Some(id) = self.awaited.pop_front_if(|id| later.is_none_or(|later| *id < later)) {
+            self.others().passed.insert(id);
+        }
+    }
+
+    fn has_room(&self, env: &Env, masters_keys: impl FnOnce() -> u32, count: u32) -> bool {
+        let (quota, awaited) = (env.config.limits.quota_keys, self.awaited.len() as u32);
+        let (passed, unread) = self.others.as_ref().map_or((0, 0), |it| (it.passed.len(), it.unread.len()));
         // The last reply on a kept connection stays unread until the next, so those have room of their own.
-        let holds_few =
-            self.uncollected() + count <= SQUEEZED_QUOTA && self.unread.len() as u32 <= SQUEEZED_QUOTA;
-        self.awaited.len() as u32 + count <= quota
-            && (holds_few || masters_keys < quota.saturating_mul(QUOTAS_PER_MASTER))
+        let holds_few = awaited + passed as u32 + count <= SQUEEZED_QUOTA && unread as u32 <= SQUEEZED_QUOTA;
+        awaited + count <= quota && (holds_few || masters_keys() < quota.saturating_mul(QUOTAS_PER_MASTER))
     }
 }
 
-fn moves_of(env: &Env, pair: [&AppName; 2]) -> usize {
-    pair.into_iter().filter_map(|name| env.config.moves.of(name)).map(|history| history.earlier.len()).sum()
+fn moves_of(env: &Env, pair: [&AppName; 2]) -> u32 {
+    let histories = pair.into_iter().filter_map(|name| env.config.moves.of(name));
+    histories.map(|history| history.earlier.len() as u32).sum()
+}
+
+fn names_of(request: &IssueRequest) -> (AppName, AppName) {
+    (request.master.clone(), request.slave.clone())
 }
 
 #[derive(Default)]
-pub(crate) struct Pairs(ByName<AppName, Master>);
+pub(crate) struct Pairs {
+    pairs: ByName<(AppName, AppName), Pair>,
+    /// Each that has a pair.
+    masters: ByName<AppName, Master>,
+}
 
 impl Pairs {
     /// The pair's next key must have a higher ID than this.
     pub fn last_issued(&self, request: &IssueRequest) -> KeyId {
-        let pair = self.0.get(&request.master).and_then(|master| master.by_slave.get(&request.slave));
-        pair.map_or_else(KeyId::default, |pair| pair.last_issued)
+        self.pairs.get(&names_of(request)).map_or_else(KeyId::default, |pair| pair.last_issued)
     }
 
     pub fn exceeds_quota(&self, env: &Env, request: &IssueRequest) -> bool {
-        let (master, none) = (self.0.get(&request.master), Pair::default());
-        let pair = master.and_then(|master| master.by_slave.get(&request.slave)).unwrap_or(&none);
-        !pair.has_room(env, master.map_or(0, |master| master.keys), request.count)
+        let masters_keys = || self.masters.get(&request.master).map_or(0, |master| master.keys);
+        !self.pairs.get(&names_of(request)).unwrap_or(&Pair::default()).has_room(
+            env,
+            masters_keys,
+            request.count,
+        )
     }
 
     /// Whether a call with a new token must wait, lest it leave yet more keys unseen.
     pub fn is_paused(&self, env: &Env, request: &IssueRequest) -> bool {
-        let pair = self.0.get(&request.master).and_then(|master| master.by_slave.get(&request.slave));
-        pair.is_some_and(|pair| {
-            pair.unseen.len() as u32 > env.config.limits.quota_keys.max(SQUEEZED_QUOTA)
-                && env.now < pair.last_unseen_at + PAUSE_AFTER_UNSEEN
+        self.pairs.get(&names_of(request)).and_then(|pair| pair.others.as_ref()).is_some_and(|others| {
+            others.unseen.len() as u32 > env.config.limits.quota_keys.max(SQUEEZED_QUOTA)
+                && env.now < others.last_unseen_at + PAUSE_AFTER_UNSEEN
         })
     }
 
     /// Raises an alarm, which lasts until the request would fit, or the pair is served and has room for another key.
     pub fn on_refused(&mut self, env: &mut Env, request: &IssueRequest) {
-        let master = self.0.entry(request.master.clone()).or_default();
-        let pair = master.by_slave.entry(request.slave.clone()).or_default();
+        let (masters_keys, pair) = self.enter(names_of(request));
         // No slave can make room for more than a whole quota.
         let count = if request.count > env.config.limits.quota_keys { 1 } else { request.count };
-        if pair.held() > 0 && !pair.has_room(env, master.keys, count) {
-            pair.refused = Some((request.slave_node, count));
+        if pair.held() > 0 && !pair.has_room(env, || *masters_keys, count) {
+            pair.others().refused = Some((request.slave_node, count));
             env.set_alarm(AlarmKind::Quota, AlarmSubject::Node(request.slave_node), true);
         }
     }
 
     pub fn full_quotas(&self) -> Vec<FullQuota> {
-        let mut full = Vec::from_iter(self.iter().filter_map(|(master, slave, pair)| {
-            let (master, slave, uncollected_keys) = (master.clone(), slave.clone(), pair.held());
-            Some(FullQuota { master, slave, slave_node: pair.refused?.0, uncollected_keys })
+        let mut full = Vec::from_iter(self.pairs.iter().filter_map(|((master, slave), pair)| {
+            let slave_node = pair.others.as_ref()?.refused?.0;
+            Some(FullQuota {
+                master: master.clone(),
+                slave: slave.clone(),
+                slave_node,
+                uncollected_keys: pair.held(),
+            })
         }));
         full.sort_by_key(|full| (full.master.clone(), full.slave.clone()));
         full
@@ -137,93 +181,103 @@ impl Pairs {
 
     /// That node has restarted, and may have forgotten that it handed keys over.
     pub fn pass_all(&mut self, slave_node: NodeId) {
-        let pairs = self.0.values_mut().flat_map(|master| master.by_slave.values_mut());
-        for pair in pairs.filter(|pair| pair.slave_node == Some(slave_node)) {
-            pair.passed.append(&mut pair.awaited);
-        }
+        let pairs = self.pairs.values_mut().filter(|pair| pair.slave_node == Some(slave_node));
+        pairs.for_each(|pair| pair.pass_before(None));
     }
 
     /// A slave's former home may never say which keys it had handed over, nor a master's which later ones were collected.
-    pub fn follow_moves(&mut self, env: &Env, IssueRequest { master, slave, slave_node, .. }: &IssueRequest) {
-        let pair = self.0.get_mut(master).and_then(|master| master.by_slave.get_mut(slave));
-        let now = (Some(*slave_node), moves_of(env, [master, slave]));
-        if let Some(pair) = pair.filter(|pair| (pair.slave_node, pair.moves) != now) {
-            pair.passed.append(&mut pair.awaited);
+    pub fn follow_moves(&mut self, env: &Env, request: &IssueRequest) {
+        let now = (Some(request.slave_node), moves_of(env, [&request.master, &request.slave]));
+        if let Some(pair) =
+            self.pairs.get_mut(&names_of(request)).filter(|it| (it.slave_node, it.moves) != now)
+        {
+            pair.pass_before(None);
         }
     }
 
     /// The grades that the pair's keys may be of.
     pub fn grades(&self, request: &IssueRequest) -> BTreeSet<Grade> {
-        let pair = self.0.get(&request.master).and_then(|master| master.by_slave.get(&request.slave));
-        pair.into_iter().flat_map(|pair| &pair.grades).copied().chain([request.grade]).collect()
+        let codes = self.pairs.get(&names_of(request)).map_or(0, |pair| pair.grades);
+        Grade::all().filter(|grade| codes >> grade.code() & 1 == 1).chain([request.grade]).collect()
     }
 
+    /// Its ID is above all that the pair has had.
     pub(super) fn add(&mut self, env: &Env, issued: &Issued, slave_node: NodeId) {
-        let pair = self.count(env.now, issued);
+        let (masters_keys, pair) = self.note_issued(env.now, issued);
+        *masters_keys += 1;
         pair.moves = moves_of(env, [&issued.master, &issued.slave]);
-        pair.awaited.insert(issued.id);
-        pair.grades.extend(issued.id.origin().map(|(_, grade)| grade));
+        pair.awaited.push_back(issued.id);
+        pair.grades |= issued.id.origin().map_or(0, |(_, grade)| 1 << grade.code());
         pair.slave_node = Some(slave_node);
-        pair.refused.iter_mut().for_each(|(_, count)| *count = 1);
+        pair.others.iter_mut().flat_map(|others| &mut others.refused).for_each(|(_, count)| *count = 1);
     }
 
-    pub(super) fn load(&mut self, now: Micros, issued: &Issued, is_handed_over: bool) {
-        let pair = self.count(now, issued);
-        if is_handed_over { &mut pair.unread } else { &mut pair.passed }.insert(issued.id);
+    /// Another run has issued it, and it has got this far.
+    pub(super) fn load(&mut self, now: Micros, issued: &Issued, stage: &Stage) {
+        let (masters_keys, pair) = self.note_issued(now, issued);
+        if !stage.is_read() {
+            *masters_keys += 1;
+            let Others { passed, unread, .. } = pair.others();
+            if stage.is_handed_over() { unread } else { passed }.insert(issued.id);
+        }
+        if stage.is_abandoned() {
+            self.on_abandoned(issued);
+        }
     }
 
     pub(super) fn on_loaded(&mut self, now: Micros) {
-        self.0
-            .values_mut()
-            .flat_map(|master| master.by_slave.values_mut())
-            .for_each(|pair| pair.last_issued_at = now);
+        self.pairs.values_mut().for_each(|pair| pair.last_issued_at = now);
     }
 
     pub(super) fn pass(&mut self, issued: &Issued) {
-        if let Some(pair) = self.find(issued) {
-            pair.passed.extend(pair.awaited.take(&issued.id));
+        if let Some(pair) = self.pairs.get_mut(&issued.pair())
+            && let Some(id) = pair.take_awaited(issued.id)
+        {
+            pair.others().passed.insert(id);
         }
     }
 
     pub(super) fn on_unseen(&mut self, now: Micros, issued: &Issued) {
-        if let Some((masters_keys, pair)) = self.find_with_total(issued)
-            && (pair.awaited.remove(&issued.id) || pair.passed.remove(&issued.id))
+        if let Some(pair) = self.pairs.get_mut(&issued.pair())
+            && let Some(id) = pair.take_uncollected(issued.id)
         {
-            pair.unseen.insert(issued.id);
-            (*masters_keys, pair.last_unseen_at) = (*masters_keys - 1, now);
+            pair.others().unseen.insert(id);
+            pair.others().last_unseen_at = now;
+            self.master_of(issued).keys -= 1;
         }
     }
 
     pub(super) fn is_unseen(&mut self, issued: &Issued) -> bool {
-        self.find(issued).is_some_and(|pair| pair.unseen.contains(&issued.id))
+        self.others_of(issued).is_some_and(|others| others.unseen.contains(&issued.id))
     }
 
     pub(super) fn on_seen(&mut self, issued: &Issued) {
-        if let Some((masters_keys, pair)) = self.find_with_total(issued)
-            && pair.unseen.remove(&issued.id)
+        if let Some(others) = self.others_of(issued)
+            && others.unseen.remove(&issued.id)
         {
-            pair.passed.insert(issued.id);
-            *masters_keys += 1;
+            others.passed.insert(issued.id);
+            self.master_of(issued).keys += 1;
         }
     }
 
     pub(super) fn on_sent(&mut self, issued: &Issued) {
         self.on_seen(issued);
-        if let Some(pair) = self.find(issued) {
-            pair.unread.extend(pair.awaited.take(&issued.id).or_else(|| pair.passed.take(&issued.id)));
-            pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
+        if let Some(pair) = self.pairs.get_mut(&issued.pair()) {
+            if let Some(id) = pair.take_uncollected(issued.id) {
+                pair.others().unread.insert(id);
+            }
+            pair.pass_before(Some(issued.id));
         }
     }
 
     pub(super) fn on_abandoned(&mut self, issued: &Issued) {
-        if let Some(Master { by_slave, spare, .. }) = self.0.get_mut(&issued.master)
-            && let Some(pair) = by_slave.get_mut(&issued.slave)
-            && pair.unread.remove(&issued.id)
+        if let Some(others) = self.others_of(issued)
+            && others.unread.remove(&issued.id)
         {
-            pair.abandoned.insert(issued.id);
-            pair.abandoned_in_turn.push_back(issued.id);
-            if pair.abandoned.len() as u32 > SQUEEZED_QUOTA && !spare.contains(&issued.slave) {
-                spare.insert(issued.slave.clone());
+            others.abandoned.insert(issued.id);
+            others.abandoned_in_turn.push_back(issued.id);
+            if others.abandoned.len() as u32 > SQUEEZED_QUOTA {
+                self.master_of(issued).spare.insert(issued.slave.clone());
             }
         }
     }
@@ -233,11 +287,12 @@ impl Pairs {
     pub(super) fn take_crowded(&mut self, env: &Env, request: &IssueRequest) -> Vec<KeyId> {
         let (mut crowded, bound) =
             (Vec::new(), env.config.limits.quota_keys.saturating_mul(QUOTAS_PER_MASTER));
-        let Some(Master { keys, by_slave, spare }) = self.0.get_mut(&request.master) else { return crowded };
+        let Some(Master { keys, spare, .. }) = self.masters.get_mut(&request.master) else { return crowded };
         while *keys >= bound
             && let Some(slave) = spare.get(&request.slave).or(spare.first()).cloned()
         {
-            match by_slave.get_mut(&slave).and_then(Pair::give_up_oldest) {
+            let pair = self.pairs.get_mut(&(request.master.clone(), slave.clone()));
+            match pair.and_then(|pair| pair.others.as_mut()?.give_up_oldest()) {
                 Some(oldest) => {
                     *keys -= 1;
                     crowded.push(oldest);
@@ -250,60 +305,69 @@ impl Pairs {
 
     /// Returns whether the key was counted.
     pub(super) fn remove(&mut self, issued: &Issued, ending: Ending) -> bool {
-        let Some((masters_keys, pair)) = self.find_with_total(issued) else { return false };
-        let was_counted = [&mut pair.awaited, &mut pair.passed, &mut pair.unread, &mut pair.abandoned]
-            .iter_mut()
-            .any(|ids| ids.remove(&issued.id));
-        *masters_keys -= u32::from(was_counted);
-        while pair.abandoned_in_turn.pop_front_if(|id| !pair.abandoned.contains(id)).is_some() {}
-        if ending != Ending::Expired {
-            pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
+        let Some(pair) = self.pairs.get_mut(&issued.pair()) else { return false };
+        let (mut was_counted, mut was_unseen) = (pair.take_uncollected(issued.id).is_some(), false);
+        if let Some(others) = pair.others.as_mut().filter(|_| !was_counted) {
+            was_counted = others.unread.remove(&issued.id) || others.abandoned.remove(&issued.id);
+            was_unseen = others.unseen.remove(&issued.id);
+            while others.abandoned_in_turn.pop_front_if(|id| !others.abandoned.contains(id)).is_some() {}
         }
-        was_counted || pair.unseen.remove(&issued.id)
+        if ending != Ending::Expired {
+            pair.pass_before(Some(issued.id));
+        }
+        if was_counted {
+            self.master_of(issued).keys -= 1;
+        }
+        was_counted || was_unseen
     }
 
     pub(super) fn expire(&mut self, env: &mut Env) {
         let mut alarms: BTreeMap<NodeId, bool> = BTreeMap::new();
-        self.0.retain(|_, master| {
-            master.by_slave.retain(|_, pair| {
-                if let Some((node, count)) = pair.refused {
-                    let is_full = pair.held() > 0 && !pair.has_room(env, master.keys, count);
-                    *alarms.entry(node).or_default() |= is_full;
-                    pair.refused.take_if(|_| !is_full);
+        self.pairs.retain(|(name, _), pair| {
+            if let Some((node, count)) = pair.others.as_ref().and_then(|others| others.refused) {
+                let is_full = pair.held() > 0 && !pair.has_room(env, || self.masters[name].keys, count);
+                *alarms.entry(node).or_default() |= is_full;
+                pair.others().refused.take_if(|_| !is_full);
+            }
+            pair.others.take_if(|it| it.counted() == 0 && it.unseen.is_empty() && it.refused.is_none());
+            // By then every key that was bound before the pair's last has been discarded.
+            let stays = !pair.awaited.is_empty()
+                || pair.others.is_some()
+                || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME;
+            if !stays && let Entry::Occupied(mut master) = self.masters.entry(name.clone()) {
+                master.get_mut().pairs -= 1;
+                if master.get().pairs == 0 {
+                    master.remove();
                 }
-                // By then every key that was bound before the pair's last has been discarded.
-                pair.held() > 0
-                    || !pair.unseen.is_empty()
-                    || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME
-            });
-            !master.by_slave.is_empty()
+            }
+            stays
         });
         for (node, raised) in alarms {
             env.set_alarm(AlarmKind::Quota, AlarmSubject::Node(node), raised);
         }
     }
 
-    fn count(&mut self, now: Micros, issued: &Issued) -> &mut Pair {
-        let master = self.0.entry(issued.master.clone()).or_default();
-        let pair = master.by_slave.entry(issued.slave.clone()).or_default();
-        master.keys += 1;
+    fn note_issued(&mut self, now: Micros, issued: &Issued) -> (&mut u32, &mut Pair) {
+        let (masters_keys, pair) = self.enter(issued.pair());
         (pair.last_issued, pair.last_issued_at) = (pair.last_issued.max(issued.id.untagged()), now);
-        pair
-    }
-
-    fn find(&mut self, issued: &Issued) -> Option<&mut Pair> {
-        self.find_with_total(issued).map(|(_, pair)| pair)
+        (masters_keys, pair)
     }
 
     /// With the count of its master's keys.
-    fn find_with_total(&mut self, issued: &Issued) -> Option<(&mut u32, &mut Pair)> {
-        let Master { keys, by_slave, .. } = self.0.get_mut(&issued.master)?;
-        Some((keys, by_slave.get_mut(&issued.slave)?))
+    fn enter(&mut self, names: (AppName, AppName)) -> (&mut u32, &mut Pair) {
+        let master = self.masters.entry(names.0.clone()).or_default();
+        let pair = self.pairs.entry(names).or_insert_with(|| {
+            master.pairs += 1;
+            Pair::default()
+        });
+        (&mut master.keys, pair)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&AppName, &AppName, &Pair)> {
-        let masters = self.0.iter();
-        masters
-            .flat_map(|(name, master)| master.by_slave.iter().map(move |(slave, pair)| (name, slave, pair)))
+    fn others_of(&mut self, issued: &Issued) -> Option<&mut Others> {
+        self.pairs.get_mut(&issued.pair())?.others.as_deref_mut()
+    }
+
+    fn master_of(&mut self, issued: &Issued) -> &mut Master {
+        self.masters.get_mut(&issued.master).expect("it has a pair")
     }
 }

@@ -162,8 +162,8 @@ impl LedgerSync {
         account.finished.extend(has_entered.then_some(id));
     }
 
-    pub fn send_owners(now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        let owners = ledger.accounts.take_owners_due(now, shared.id);
+    pub fn send_owners(env: &Env, ledger: &mut Ledger, shared: &mut Shared) {
+        let owners = ledger.accounts.take_owners_due(env, shared.id);
         owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
     }
 
@@ -265,11 +265,17 @@ impl LedgerSync {
             return;
         }
         let due = *self.report_at.get_or_insert(now + REPORT_DELAY);
-        let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
-        if is_going_anyway || account.finished.len() >= REPORT_BATCH || now >= due || env.is_stopping {
-            let (mut collected, finished) = (take(&mut account.collected), take(&mut account.finished));
-            let read = take(&mut account.read);
-            let is_news = |held: &HeldKey| !shared.channel.leads || held.is_pad;
+        let is_going_anyway = shared.channel.has_output();
+        let is_due = now >= due || env.is_stopping || shared.channel.leads;
+        if is_going_anyway || account.finished.len() >= REPORT_BATCH || is_due {
+            // Most keys are read by then, and word of that says both.
+            let mut collected = if is_due { take(&mut account.collected) } else { Vec::new() };
+            let (read, finished) = (take(&mut account.read), take(&mut account.finished));
+            self.report_at.take_if(|_| account.collected.is_empty());
+            let is_news = |held: &HeldKey| match shared.channel.leads {
+                true => held.is_pad,
+                false => held.stored.stage.tokens().is_empty(),
+            };
             collected.retain(|id| ledger.get(shared.id, *id).is_some_and(is_news));
             collected
                 .chunks(IDS_PER_REPORT)
@@ -278,7 +284,6 @@ impl LedgerSync {
             finished
                 .chunks(IDS_PER_REPORT)
                 .for_each(|ids| shared.send(LedgerMessage::Finished(ids.to_vec())));
-            self.report_at = None;
         }
     }
 }
