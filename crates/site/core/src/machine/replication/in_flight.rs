@@ -10,8 +10,12 @@ use crate::{COMMITS_IN_FLIGHT, MILLISECOND, Micros, SECOND};
 
 /// A rekey waits for two commits, so a disk that takes longer over each costs calls.
 pub(in crate::machine) const TOO_SLOW: Micros = REQUEST_DEADLINE / 2;
-/// Commits that overlap begin at least this far apart.
-const STAGGER: Micros = 10 * MILLISECOND;
+/// Behind a quicker commit, a write waits less than another thread and sync would cost.
+const OVERLAP_FROM: Micros = 2 * MILLISECOND;
+/// So many may begin at any time. The others are spread over a sync, so that a write never waits long for room.
+const UNSPACED: usize = 3;
+/// A busy host holds up the end of any commit by this much.
+const JITTER: Micros = MILLISECOND;
 /// Some disks' syncs queue behind each other, and then overlap only adds to the wait. It pauses once so many more
 /// commits have been slowed by it than not.
 const MOST_SLOWED: u32 = 8;
@@ -63,9 +67,10 @@ impl<T> InFlight<T> {
     /// A quick disk needs no overlap, and one that is too slow would only get more to do. So would a machine that is
     /// short of CPU, to which any disk seems slow.
     pub fn has_room(&self, port: &mut Port) -> bool {
-        let stagger = STAGGER + port.lateness.round_trip();
+        let (late, spaced) = (port.lateness.round_trip(), (COMMITS_IN_FLIGHT - UNSPACED + 1) as Micros);
+        let stagger = late + if self.commits.len() < UNSPACED { 0 } else { self.last_took / spaced };
         self.commits.back().is_none_or(|(began, _)| {
-            (stagger..TOO_SLOW).contains(&self.last_took)
+            (OVERLAP_FROM + late..TOO_SLOW).contains(&self.last_took)
                 && port.time() >= self.paused_until
                 && self.commits.len() < COMMITS_IN_FLIGHT
                 && port.reached(began + stagger)
@@ -81,7 +86,7 @@ impl<T> InFlight<T> {
         self.last_took = now - began;
         if began >= std::mem::replace(&mut self.last_ended, now) {
             self.took_alone = self.last_took;
-        } else if self.last_took <= self.took_alone * 9 / 8 {
+        } else if self.last_took <= self.took_alone * 9 / 8 + JITTER {
             self.slowed = self.slowed.saturating_sub(1);
         } else if self.slowed < MOST_SLOWED {
             self.slowed += 1;
