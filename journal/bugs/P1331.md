@@ -1,15 +1,15 @@
-# P1331: a site with a far recorder refuses each new token once
+# P1331: a site with a far recorder refuses each new token for a key within the site once
 
-**Known issue.** If a site with no standby has a round trip of 100 ms to its recorder, every `enc_keys` with a new `Idempotency-Key` is refused as `overloaded`, even when it is idle. A retry with the same token is served.
+**Known issue.** If a site with no standby has a round trip of 100 ms to its recorder, `enc_keys` with a new `Idempotency-Key` for a slave at the same site is refused as `overloaded`. A retry with the same token is served.
 
 **Found by** a model testing the fixes to stops and refusals.
 
-**Promise.** Calls are served whenever supply exceeds demand (B7). The README excepts far witnesses, but release 0.3.0 served these calls, and [`overloaded`](../../docs/api.md#errors) names no such cause.
+**Cause.** Since the fix of [W560](W560.md), a new token waited for the recorder's confirmation and then for its sync. Two round trips exceed the call's 190 ms.
 
-**Trigger.** Every line has a round trip of 100 ms, and nothing fails. Eight of eight first tries are refused, whether the slave is at another site or the same one. With no token, all are served.
+**Fixed** for a slave at another site, by [the commit order](../decisions/commit-order.md), once the network is finalised. A batch still waits for the confirmation if the recorder is 75 ms away or more, so that it cannot fill the line.
 
-**Cause.** Since the fix of [W560](W560.md), a new token waits for the recorder's confirmation and then for its sync. Two round trips exceed the call's 190 ms. That page gives this as the fix's cost, but the manual does not.
+**What is left.** A key within the site leaves its token with its keepers too, and no successor seals those.
 
-**Fix to try.** Give such a call a deadline that allows for both trips, since its refusal and retry take longer still. Otherwise refuse it as `warming_up`, and state the limit in the manual.
+**Fix to try.** Leave the token out of the first deposit, as the site's own commit does.
 
-**Test.** `bugs/cases/p1331_far_site_refuses_every_new_token.py`.
+**Tests.** `a_new_token_waits_for_one_sync_and_one_round_trip` and `a_new_token_would_be_served_at_once_however_far_its_slave` in `crates/lab/sim/tests/scripted/mid_call/order.rs`.

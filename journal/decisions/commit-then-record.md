@@ -22,3 +22,5 @@ A call with a new token also takes no key until the recorder has confirmed the r
 ## Cost
 
 At a site with a standby, a recovery node or a pledge that a standby has left ([K1502](../bugs/K1502.md)), a call that waits for a recorder's sync now waits for the site's first. So slow disks refuse such calls sooner: both syncs and a round trip must fit in the deadline.
+
+[The commit order](commit-order.md) has since replaced this, but for keys within a guarded site and networks that are not finalised.

@@ -62,4 +62,4 @@ Letting replies go after two late syncs was a loss by timer ([L1541](../bugs/L15
 | **Refuse, and keep the work for the next try** | Kept. The second try is served, with or without a token. |
 
 At first a recorder counted as far only after two late syncs, as before. Each new session had to learn that again, and refused second tries meanwhile. Now its round trip alone decides, and that only costs or saves a try.
-Then every call of a pair first waited for the confirmation, and only then looked for kept keys. A busy pair's other calls took theirs too late, were kept in turn, and 630 of 1,000 were refused. Now one call takes the kept keys as it comes.
+Then every call of a pair first waited for the confirmation, and only then looked for kept keys. A busy pair's other calls took theirs too late, were kept in turn, and 630 of 1,000 were refused. Now one call takes the kept keys as it comes. The search then found a later call overtaking it, so it is refused if a higher ID has left. On a lossy line that doubled the refusals, so kept keys are used only while the pair gets no new ones in time.

@@ -36,7 +36,7 @@ The types say that a message has waited for some commit. They do not say that it
 | Way round | Who uses it |
 |---|---|
 | `Pending::hold`, `Stored::map` and `Stored::vouch_for` tie any value to a wait, even an old one | Grants, namings and replies, each for its own write |
-| `once_hurried_are_durable` covers no write that was not hurried | Only the outbox |
+| `once_hurried_reach` covers no write that was not hurried | Only the outbox |
 | `Env::out` is open, so an `Output::Send` or a reply can be pushed by hand | Only `Env::send` and the channel's private `seal` push a packet |
 | The table can list a kind wrongly | Planted bugs check `Owners` and `Keep` |
 | A deed that is told between a change of token or pads and its `store_alone` is not withheld | Nobody: both writers store the key in the same step |

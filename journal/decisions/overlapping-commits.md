@@ -72,6 +72,8 @@ Keys leave only after a commit that began after their call came, so the standby'
 But the standby may store the commit long before the active machine does. With a sync of 90 ms and a cut 3 ms into it, the standby took over and served the pair, and then the old machine sent a key with a lower ID.
 Calls that overlap may be answered out of order, so the checker would excuse that. By the same steps, not staged, a slave could get an unmarked key after its marked repeat. The second round trip keeps that window to one message's flight, so it stays.
 
+[Overlap now begins at 2 ms](commit-order.md#figures).
+
 ## Left to do
 
 1. Size a link's working pad by the time that a grant takes, and see whether the cold start's misses go.

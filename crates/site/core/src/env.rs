@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rand::{CryptoRng, RngCore};
 
 use crate::blind::Blind;
+use crate::commit_order;
 use crate::hybrid::Mixer;
 use crate::idle_keepers::IdleKeepers;
 use crate::journal::Journal;
@@ -162,6 +163,12 @@ impl Env {
         let outcome = (work(self), self.wake);
         self.wake_at(others);
         outcome
+    }
+
+    /// What that step of a call must wait for just now.
+    pub fn awaits(&self, step: commit_order::Step, is_wrapped: bool) -> commit_order::Levels {
+        let members = self.tenure.members(self.config.topology.allows(crate::wire::AFTER_0_4));
+        commit_order::awaits(step, members, is_wrapped)
     }
 
     /// Asks for the node to be polled at this time.

@@ -1,13 +1,14 @@
 //! A node's **facts**: what it knows of the keys that it has issued, without their secrets.
 //!
 //! A standby gets them in the node's commits. A recorder gets them as they change, so that its sync need not queue behind
-//! this machine's. But a fact that another node could act on is **withheld** until every member has stored its commit.
+//! this machine's. But a fact that another node could act on is **withheld** until its commit has got [far enough](crate::commit_order).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde_bytes::ByteBuf;
 
 use crate::RecordKey;
+use crate::commit_order::Level;
 use crate::wire::Change;
 
 /// Names the changes that had been made when it was drawn.
@@ -29,6 +30,7 @@ type Changes = BTreeMap<RecordKey, Option<Vec<u8>>>;
 /// The facts that wait for one commit.
 struct Withheld {
     commit: u64,
+    level: Level,
     /// The last ticket that covers none of them.
     after: Ticket,
     names: BTreeSet<RecordKey>,
@@ -45,6 +47,7 @@ pub(crate) struct Facts {
     /// Set it while telling facts that may not have changed.
     pub is_repeating: bool,
     drawn: Ticket,
+    received: Ticket,
     stored: Ticket,
     lost: Ticket,
 }
@@ -69,23 +72,30 @@ impl Facts {
         }
     }
 
-    /// No recorder is sent any further change of this fact before that commit has ended.
-    pub fn withhold(&mut self, name: RecordKey, commit: u64) {
+    /// No recorder is sent any further change of this fact before the site has got so far with that commit.
+    pub fn withhold(&mut self, name: RecordKey, commit: u64, level: Level) {
         match self.withheld.back_mut().filter(|last| last.commit == commit) {
-            Some(last) => _ = last.names.insert(name),
+            Some(last) => {
+                last.level = last.level.max(level);
+                last.names.insert(name);
+            }
             None => {
                 let (names, changes) = ([name].into(), Changes::new());
-                self.withheld.push_back(Withheld { commit, after: self.drawn, names, changes })
+                self.withheld.push_back(Withheld { commit, level, after: self.drawn, names, changes })
             }
         }
     }
 
-    pub fn on_durable(&mut self, commit: u64) {
-        if let Some((released, unsent)) =
-            self.withheld.pop_front_if(|it| it.commit <= commit).zip(self.unsent.as_mut())
-        {
-            unsent.extend(released.changes);
+    pub fn release(&mut self, has_reached: impl Fn(u64, Level) -> bool) {
+        while let Some(released) = self.withheld.pop_front_if(|it| has_reached(it.commit, it.level)) {
+            if let Some(unsent) = &mut self.unsent {
+                unsent.extend(released.changes);
+            }
         }
+    }
+
+    pub fn is_received(&self, ticket: Ticket) -> bool {
+        ticket <= self.received
     }
 
     pub fn draw_ticket(&mut self) -> Ticket {
@@ -120,6 +130,10 @@ impl Facts {
     /// One that is released once all that is withheld now has been.
     pub fn ticket_for_withheld(&mut self) -> Ticket {
         if self.withheld.is_empty() { self.drawn } else { self.draw_ticket() }
+    }
+
+    pub fn on_received(&mut self, ticket: Ticket) {
+        self.received = self.received.max(ticket);
     }
 
     /// Returns whether that is news.

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 
 use derive_more::From;
 
+use crate::commit_order::Level;
 use crate::journal::{Journal, Pending, Stored};
 use crate::planted::{self, Bug};
-use crate::tenure::Tenure;
 use crate::wire::*;
 
 /// What must have happened before a message leaves.
@@ -18,7 +18,7 @@ use crate::wire::*;
 enum Awaits {
     /// It tells of no write, or of one whose loss the next session mends.
     Nothing,
-    /// It says what a key has become, which only [an heir](crate::tenure::Tenure::may_have_heir) could contradict. Such
+    /// It says what a key has become, which only [an heir](crate::commit_order::Step::Record) could contradict. Such
     /// a write is always hurried, so this adds no sync.
     Heirs,
     /// Every member has stored all that was written before it. A machine that has been replaced can finish no commit, so
@@ -157,12 +157,12 @@ impl Outbox {
         self.new.is_empty() && self.held.is_empty()
     }
 
-    /// The next whose wait is over.
-    pub fn release(&mut self, journal: &mut Journal, tenure: &Tenure) -> Option<Message> {
+    /// The next whose wait is over. `for_heirs` is how far a commit must get before a wrap may leave the site.
+    pub fn release(&mut self, journal: &mut Journal, for_heirs: Level) -> Option<Message> {
         for (awaited, message) in self.new.drain(..) {
             let wait = match awaited {
                 Awaits::Nothing => None,
-                Awaits::Heirs => tenure.may_have_heir().then(|| journal.once_hurried_are_durable(())),
+                Awaits::Heirs => Some(journal.once_hurried_reach(for_heirs, ())),
                 Awaits::Commit => Some(journal.once_durable(())),
                 Awaits::Witnesses => Some(journal.once_witnessed(())),
             };

@@ -81,8 +81,18 @@ pub enum Bug {
     DenyHalfABatch,
     /// As a recovery node, end a lost node's deeds by its own lifetime.
     ExpireEstate,
-    /// Take keys for a token before the recorder has confirmed the run.
+    /// Take keys for a token, and store it, before the recorder has confirmed the run.
     TakeUnconfirmed,
+    /// Only the first of those, while a view with another recorder may have been chosen.
+    TakeWhileChanging,
+    /// Only the second.
+    StoreTokenEarly,
+    /// Send a recorder a new token or wrap before the standby has its commit.
+    RecordUnreceived,
+    /// At a site that may be recovered, send it a wrap before the site's disks have that.
+    RecordUnstored,
+    /// As a home, ignore the deeds of its own keys that a recovery node returns.
+    DropOwnDeeds,
     /// Erase a mask as soon as the next is in use.
     EraseMaskEarly,
     /// Leave a deposit with a keeper before the standby has its commit.

@@ -6,6 +6,7 @@
 mod commits;
 mod explore;
 mod grants;
+mod order;
 mod recorders;
 mod recovery;
 mod register;

@@ -170,7 +170,7 @@ fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
     };
     flood(&mut net, 90);
     assert!(guarantee_each(&mut net, &pairs, 512, [None; 2]));
-    let [first, later @ ..] = [3, 20, 20, 20, 20].map(|seconds| {
+    let [first, later @ ..] = [1, 22, 20, 20, 20].map(|seconds| {
         flood(&mut net, seconds);
         let calls = Vec::from_iter(pairs.iter().map(|pair| (pair, net.begin_asking(pair))));
         calls.into_iter().filter(|(pair, call)| net.finish_asking(pair, *call).unwrap().is_err()).count()

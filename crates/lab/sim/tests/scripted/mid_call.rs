@@ -1,5 +1,7 @@
 //! `A` fails between two steps of a call with a token. Its recovery node is `R4`.
 
+mod order;
+
 use keybraid_core::wire::{AFTER_0_4, MachineMessage, Packet, RecorderMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, Micros, NodeId, SECOND, Served};
 use keybraid_sim::mover::Mover;
@@ -139,7 +141,8 @@ fn half_recorded(pair: &Pair) -> (Net, Pair, FaultId) {
         sent.from == recorder && matches!(sent.packet, Packet::Machine(MachineMessage::Recorder(_)))
     };
     let before = net.sent.len();
-    while !net.sent[before..].iter().any(confirms) {
+    // Only a batch within the site waits for that.
+    while pair.request.slave_node == A && !net.sent[before..].iter().any(confirms) {
         assert!(net.step(until), "the recorder confirms the run");
     }
     let (cut, seen) = (net.begin(Fault::Cut(recorder, Cut::Inbound)), net.sent.len());

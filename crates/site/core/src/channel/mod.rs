@@ -182,7 +182,8 @@ impl Channel {
     /// Queues the messages whose wait is over. Call it in each turn with a send, and after each sync while any is held.
     pub fn release(&mut self, env: &mut Env) {
         if let Some(Session { outbox, stream, .. }) = &mut self.session {
-            std::iter::from_fn(|| outbox.release(&mut env.journal, &env.tenure))
+            let for_heirs = env.awaits(crate::commit_order::Step::Record, true).site;
+            std::iter::from_fn(|| outbox.release(&mut env.journal, for_heirs))
                 .for_each(|message| stream.push(message));
         }
     }

@@ -63,6 +63,25 @@ impl Node {
         self.env.tenure.set_guarded(is_guarded);
     }
 
+    pub(crate) fn set_may_change_recorder(&mut self, may_change: bool) {
+        self.env.tenure.set_may_change_recorder(may_change);
+    }
+
+    /// Whether any token waits for the recorder's receipt.
+    pub(crate) fn withholds_tokens(&self) -> bool {
+        self.env.journal.tokens.oldest_ticket().is_some()
+    }
+
+    /// Call just after a commit.
+    pub(crate) fn awaits_receipt(&self) -> bool {
+        self.env.journal.awaits_receipt()
+    }
+
+    /// Its standby, if it has one, has received so many of the outstanding commits.
+    pub(crate) fn on_received(&mut self, outstanding: u64) {
+        self.progress |= self.env.journal.on_received(outstanding);
+    }
+
     /// A session with that recorder has begun, or the last has ended.
     pub(crate) fn set_recorder(&mut self, recorder: Option<NodeId>) {
         self.facts().set_recorded(recorder.is_some());

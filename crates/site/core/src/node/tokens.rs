@@ -119,14 +119,24 @@ impl Node {
         self.stocks.common.stays.is_news(&self.env, master, *node, *reach)
     }
 
-    /// Each must be from a former home of its master's. This node has its own already.
+    /// Each must be from a former home of its master's. This node may lack the token of one of its own keys, if only its
+    /// recorder had that when it was lost.
     pub(crate) fn inherit_tokens(&mut self, now: Now, masters: &[AppName], page: &TokenPage) {
         self.set_time(now);
         let moves = self.env.config.moves.clone();
         for (name, value) in &page.facts {
-            let Some(((stock, _), _, master)) = TokenPage::read(name, value, masters) else { continue };
+            let Some((place @ (stock, untagged), deed, master)) = TokenPage::read(name, value, masters)
+            else {
+                continue;
+            };
             let is_former = |it: &crate::History| it.former_homes().any(|home| home == stock.source);
-            if stock.source != self.env.me() && moves.of(&master).is_some_and(is_former) {
+            let ledger = &mut self.stocks.common.ledger;
+            if stock.source == self.env.me() {
+                let has_token = ledger.get(stock, untagged).is_some_and(|held| held.stored.call().is_some());
+                if !has_token && crate::commit_order::takes_back_deeds() {
+                    ledger.recall(&mut self.env, place, deed);
+                }
+            } else if moves.of(&master).is_some_and(is_former) {
                 self.stocks.common.estates.inherit(&mut self.env, stock.source, name, value);
             }
         }

@@ -59,7 +59,11 @@ pub(super) fn look(
     let is_backed = are_entries_copied(env, ids())
         && env.tenure.fate(&env.journal, ticket) == Fate::Stored
         && is_confirmed;
-    let stored = env.journal.release(commit.hold(())).ok().filter(|_| is_backed);
+    let stored = env
+        .journal
+        .release(commit.hold(()))
+        .ok()
+        .filter(|_| is_backed && env.journal.tokens.are_stored(ids()));
     let Some(stored) = stored.or(Stored::if_planted([Bug::ReplyUnconfirmed, Bug::RetryWithoutCommit])) else {
         return Step::Wait(for_second(env), Stage::Issue(order, Some((commit, ticket))));
     };

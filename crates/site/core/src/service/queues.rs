@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::batches::Batches;
+use crate::commit_order::{Level, Step};
 use crate::env::Env;
-use crate::planted::{self, Bug};
 use crate::stock::Order;
 use crate::{AppName, IssueRequest, Micros, RequestId};
 
@@ -22,11 +22,15 @@ pub(super) struct Queues {
 
 impl Queues {
     /// Whether the order may take keys. Those stay with a token even if no reply leaves, so a run that has been replaced
-    /// must take none for one.
+    /// must [store](crate::commit_order) none for one.
     pub fn is_confirmed(&mut self, env: &mut Env, Order { request, arrived, .. }: &Order) -> bool {
         let pair = || [request.master.clone(), request.slave.clone()];
-        if request.retry.is_some() {
-            let is_confirmed = env.tenure.confirm_since(*arrived) || planted::has(Bug::TakeUnconfirmed);
+        // A batch that waits for a confirmation first adds no deeds to a line that is too full to carry one in time.
+        let is_batch_far = request.count > 1 && env.journal.copies.is_far;
+        let awaits_receipt =
+            || env.awaits(Step::Take, request.slave_node == env.me()).recorder > Level::Nothing;
+        if request.retry.is_some() && (is_batch_far || awaits_receipt()) {
+            let is_confirmed = env.tenure.confirm_since(*arrived);
             match is_confirmed {
                 true => {
                     _ = self.unconfirmed.extract_if(pair()..=pair(), |_, since| *since <= *arrived).count()

@@ -68,6 +68,7 @@ impl Reply {
                     *ticket = stocks.tell_facts_again(env, self.ids.iter().copied());
                 }
                 env.tenure.fate(&env.journal, *ticket) == Fate::Stored
+                    && env.journal.tokens.are_stored(self.ids.iter().copied())
             }
         };
         let is_deposited =

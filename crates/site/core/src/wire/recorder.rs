@@ -45,6 +45,8 @@ pub struct Entry {
     pub trail: Vec<crate::AuditEntry>,
     /// If there are any, the time by the clock that dated them.
     pub unix_ms: u64,
+    /// Nothing waits for its receipt alone, so word of a quick sync may stand for that. Protocol 6.
+    pub is_patient: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -42,6 +42,8 @@ const PROBE_LASTS: Micros = SECOND;
 const ADMITTED_WITHIN: Micros = 50 * MILLISECOND;
 /// An orderly hand-over waits no longer for the replies that are under way.
 const DRAIN_FOR: Micros = 30 * MILLISECOND;
+/// A standby's receipt is worth a message of its own only while commits take this long. Otherwise its sync stands for that.
+const RECEIPTS_FROM: Micros = MILLISECOND;
 const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 
@@ -721,7 +723,10 @@ impl Active {
         }
         let (mut outputs, is_alone) = (std::mem::take(&mut self.outputs), self.is_alone());
         let is_in_step = self.is_in_step(parts);
+        let confirmed = if is_alone { Mark::MAX } else { self.standby.as_ref().map_or(0, |it| it.confirmed) };
+        let received = self.commits.iter_mut().take_while(|commit| commit.mark <= confirmed).count();
         while let Some(node) = &mut self.node {
+            node.on_received(received as u64);
             self.fence
                 .for_node
                 .drain(..)
@@ -802,6 +807,9 @@ impl Active {
                 self.held = Some(Held { batch, mark: self.standby.as_mut().map(Standby::mark) })
             }
             None => write = parts.disk.write(batch),
+        }
+        if self.commits.last_took >= RECEIPTS_FROM && self.node.as_ref().is_some_and(Node::awaits_receipt) {
+            self.standby.as_mut().map(Standby::mark);
         }
         let ticket = self.node.as_mut().map_or(Ticket::default(), |node| node.facts().last_ticket());
         let position = place.unwrap_or(parts.disk.place).position;

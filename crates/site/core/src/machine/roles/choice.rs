@@ -179,8 +179,10 @@ impl Recorder {
             node.trail_copies().time_to_spare = is_second.then(|| session.time_to_spare(round_trip));
         }
         // A successor of a view that names another would not seal this one.
+        node.set_may_change_recorder(parts.election.may_change_recorder());
         if let Some(session) = self.session.as_ref().filter(|_| !parts.election.may_change_recorder()) {
             session.confirmed.into_iter().for_each(|as_of| node.on_confirmed(as_of));
+            node.facts().on_received(session.received_ticket);
             node.on_facts_stored(session.stored_ticket);
         }
     }

@@ -231,9 +231,10 @@ impl Ledger {
 
     /// A key that a retry could get is [withdrawn](Promise::Withdrawn) before it ends. Returns whether this is one.
     pub(super) fn withdraw(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> bool {
+        let may_have_token = self.may_have_token_elsewhere(env, (stock, untagged));
         let Some(HeldKey { stored, .. }) = self.get_mut(stock, untagged) else { return false };
         let is_on_offer = stock.source == env.me()
-            && stored.call().is_some()
+            && (stored.call().is_some() || may_have_token)
             && !stored.stage.may_be_delivered()
             && !stored.is_revoked(env);
         let is_news =

@@ -261,6 +261,10 @@ pub(crate) struct HeldKey {
 pub(super) struct Ties(bool, Option<u8>);
 
 impl Ties {
+    pub fn has_token(self) -> bool {
+        self.0
+    }
+
     pub fn of(stored: &StoredKey) -> Self {
         Self(stored.call().is_some(), stored.wrap.as_ref().map(|wrap| wrap.former_pads.len() as u8))
     }

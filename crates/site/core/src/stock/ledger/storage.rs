@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 
-use super::pages::{Details, Page, id_at, ids_of_page, page_of};
+use super::pages::{Details, Page, id_at, ids_of_page, page_of, serials_of_page};
 use super::{Accounts, HeldKey};
 use crate::env::Env;
 use crate::journal::Record;
@@ -175,7 +175,12 @@ impl Storage {
         if is_logged && !self.changed.is_empty() {
             let line = |&(stock, untagged): &Place| {
                 let paged = held(stock, untagged).filter(|held| !held.has_own_record);
-                (untagged.serial(), paged.map(|held| Details::of(&held.stored)))
+                (
+                    untagged.serial(),
+                    paged.map(|held| {
+                        Details::of(&held.stored).without_token_if(env.journal.tokens.is_withheld(untagged))
+                    }),
+                )
             };
             let has_place = |(stock, untagged): &&Place| *untagged == id_at(*stock, untagged.serial());
             let lines = |keys: &[Place]| (keys[0].0, keys.iter().filter(has_place).map(line).collect());
@@ -196,7 +201,10 @@ impl Storage {
             .into_iter()
             .flat_map(|account| account.entries.range(ids_of_page(number)));
         let page =
-            Page::of(keys.filter(|(_, held)| !held.has_own_record).map(|(id, held)| (*id, &held.stored)));
+            Page::of(keys.filter(|(_, held)| !held.has_own_record).map(|(id, held)| (*id, &held.stored)))
+                .without_tokens(|place| {
+                    env.journal.tokens.is_withheld(id_at(stock, serials_of_page(number).start + place))
+                });
         match page.is_empty() {
             true => env.journal.delete(Record::Page(stock, number)),
             false => env.journal.put(Record::Page(stock, number), &page),

@@ -1,9 +1,8 @@
 //! Decides when a key's changes are [stored](super::storage).
 
-use super::key::Ties;
 use super::{Ledger, pages};
 use crate::env::Env;
-use crate::journal::{Record, Records};
+use crate::journal::Records;
 use crate::wire::{AFTER_0_4, StockId};
 use crate::{KeyId, Micros};
 
@@ -15,20 +14,13 @@ impl Ledger {
         if let Some(held) = self.accounts.get_mut(stock, untagged) {
             held.has_own_record |=
                 !env.config.topology.allows(AFTER_0_4) || !pages::can_hold(stock, untagged, &held.stored);
+            // Only this stores a new token or pads.
+            held.order_ties(env, (stock, untagged));
             if held.has_own_record {
-                env.journal.put(Record::Key(stock, untagged), &held.stored);
+                held.put_record(env, (stock, untagged));
             } else {
                 self.storage.touch((stock, untagged));
                 self.storage.hurry();
-            }
-            // Only this stores a token or pads. A recovery node gives out what a recorder's deeds name, and an
-            // heir issues what its own disk does not. So wherever there may be either, the deed follows its commit.
-            let ties = Ties::of(&held.stored);
-            if std::mem::replace(&mut held.last_ties, ties) != ties
-                && stock.source == env.me()
-                && env.tenure.may_have_heir()
-            {
-                env.journal.withhold(Record::Deed(stock, untagged));
             }
             // Its reading, or its owner, may be news from another node.
             let is_read_here = held.stored.stage.is_read() && stock.destination == env.me();

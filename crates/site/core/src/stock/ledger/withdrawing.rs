@@ -31,12 +31,28 @@ impl Ledger {
                 || moves.home(master).is_some_and(|home| home != env.me())
         };
         let issued = self.get(stock, untagged).and_then(|held| held.stored.issued.as_ref());
-        if !issued.is_some_and(|issued| is_elsewhere(&issued.master)) {
+        if !issued.is_some_and(|issued| is_elsewhere(&issued.master))
+            && !self.may_have_token_elsewhere(env, place)
+        {
             return false;
         }
         let untold = if stock.destination == env.me() { self.pads_of(place) } else { vec![place] };
         self.withdrawals.insert(place, Withdrawal { untold, last_told_at: env.now });
         true
+    }
+
+    /// Whether a recovery node may have a token for this key that only the recorder [had received](crate::commit_order).
+    pub(super) fn may_have_token_elsewhere(&self, env: &Env, (stock, untagged): Place) -> bool {
+        stock.destination != env.me()
+            && env
+                .config
+                .moves
+                .refuges
+                .recoveries()
+                .any(|it| it.node == env.me() && untagged.serial() < it.ceiling)
+            && self
+                .get(stock, untagged)
+                .is_some_and(|it| !it.is_own && !it.is_pad && it.stored.call().is_none())
     }
 
     /// Runs about once a second. Ends the keys that no node offers any more, and returns what each stock is to be told.

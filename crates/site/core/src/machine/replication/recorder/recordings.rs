@@ -18,6 +18,8 @@ use crate::{AuditEntry, Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Now, 
 
 /// Bounds what a lying node can cost. Beyond it the recorder falls silent.
 const MAX_BYTES: usize = 2 << 30;
+/// Word of a quicker sync stands for a receipt. If the disk then stalls, the node asks again.
+const QUICK_SYNC: Micros = 2 * MILLISECOND;
 /// What a fact takes in memory beside its name and value.
 const OVERHEAD: usize = 96;
 /// One answer to a successor, or one step of a sweep, looks at no more facts than this.
@@ -38,6 +40,8 @@ struct Open {
     line: Line,
     received: u64,
     stored: u64,
+    /// A patient entry has come since the last poll.
+    owes_receipt: bool,
     /// Each write that is not yet durable, the last entry in it, and whether a reply waits for that.
     unsynced: VecDeque<(u64, u64, bool)>,
 }
@@ -106,15 +110,25 @@ impl Recordings {
                 return;
             }
             let unsynced = VecDeque::new();
-            recording.session =
-                Some(Open { number: order, nonce, line: from, received: 0, stored: 0, unsynced });
+            recording.session = Some(Open {
+                number: order,
+                nonce,
+                line: from,
+                received: 0,
+                stored: 0,
+                owes_receipt: false,
+                unsynced,
+            });
             (recording.view, recording.sweep_from) = (view, None);
             recording.unwritten.insert(RecordKey::new(), true);
         }
         let Some(open) = &mut recording.session else { return };
         let entry = entry.filter(|_| number == open.received + 1);
         (open.line, open.received) = (from, open.received + u64::from(entry.is_some()));
-        open.answer(port, (number > open.received).then_some(number));
+        match entry.as_ref().is_some_and(|entry| entry.is_patient && entry.is_urgent) {
+            true => open.owes_receipt = true,
+            false => open.answer(port, (number > open.received).then_some(number)),
+        }
         if let Some(entry) = entry {
             recording.intact_since = recording.intact_since.or(entry.ends_copy.then_some(view));
             recording.enter(port.now, entry);
@@ -225,7 +239,8 @@ impl Recording {
     }
 
     fn enter(&mut self, clock: Now, entry: Entry) {
-        let (now, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms }) = (clock.micros, entry);
+        let (now, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms, .. }) =
+            (clock.micros, entry);
         // Retention goes by dates, so no other machine's clock may give any.
         self.trail.extend(trail.into_iter().filter(is_sound_copy).map(|copy| AuditEntry {
             unix_ms: clock.unix_ms.saturating_sub(unix_ms.saturating_sub(copy.unix_ms)),
@@ -302,7 +317,8 @@ impl Recording {
             return self.write_at.is_some() || self.sweep_from.is_some();
         };
         let is_done = |(write, ..): &mut (u64, u64, bool)| disk.is_durable(*write);
-        let mut is_awaited = false;
+        let mut is_awaited =
+            std::mem::take(&mut open.owes_receipt) && disk.sync_time(port.time()) >= QUICK_SYNC;
         while let Some((_, entry, is_urgent)) = open.unsynced.pop_front_if(is_done) {
             (open.stored, is_awaited) = (entry, is_awaited || is_urgent);
         }

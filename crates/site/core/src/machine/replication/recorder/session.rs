@@ -79,8 +79,9 @@ pub(in crate::machine) struct Session {
     copy: Copy,
     /// Since when it has owed a confirmation, and given none.
     pub silent_since: Option<Micros>,
-    /// It was still a member after this time, and has stored what this ticket covers.
+    /// It was still a member after this time, and has received and stored what these tickets cover.
     pub confirmed: Option<Micros>,
+    pub received_ticket: Ticket,
     pub stored_ticket: Ticket,
 }
 
@@ -107,6 +108,7 @@ impl Session {
             copy: Copy::From(None, 0),
             silent_since: None,
             confirmed: None,
+            received_ticket: Ticket::default(),
             stored_ticket: Ticket::default(),
         }
     }
@@ -145,6 +147,7 @@ impl Session {
         let unhindered = port.time().saturating_sub(self.least_round_trip.unwrap_or(0));
         for it in self.unstored.iter_mut().take_while(|it| it.number <= received) {
             it.owed_since.get_or_insert(unhindered);
+            self.received_ticket = it.ticket;
         }
         while let Some(Unstored { sent_at, ticket, .. }) =
             self.unstored.pop_front_if(|it| it.number <= stored)
@@ -229,7 +232,13 @@ impl Session {
             }
             copies.on_sync_asked();
             let is_urgent = wants_sync || ends_copy;
-            self.send(port, view, Entry { position, changes, ends_copy, is_urgent, trail, unix_ms: 0 });
+            let is_patient =
+                wants_sync && !node.withholds_tokens() && port.config.topology.allows(wire::AFTER_0_4);
+            self.send(
+                port,
+                view,
+                Entry { position, changes, ends_copy, is_urgent, trail, unix_ms: 0, is_patient },
+            );
             self.last_ticket = ticket;
             let unstored = Unstored { number: self.sent, sent_at: port.time(), owed_since: None, ticket };
             self.unstored.extend(wants_sync.then_some(unstored));

@@ -1,0 +1,53 @@
+//! The keys that this node's commits have without their tokens, until the [recorder has their deeds](crate::commit_order).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::KeyId;
+use crate::facts::Ticket;
+use crate::wire::Place;
+
+#[derive(Default)]
+pub(crate) struct WithheldTokens {
+    /// By untagged ID, with whether a commit has the token by now.
+    keys: BTreeMap<KeyId, bool>,
+    /// Each with the ticket of its deed.
+    unrecorded: VecDeque<(Ticket, Place)>,
+    /// Each with the commit that has its token.
+    unstored: VecDeque<(u64, KeyId)>,
+}
+
+impl WithheldTokens {
+    pub fn withhold(&mut self, place: Place, ticket: Ticket) {
+        self.keys.insert(place.1, false);
+        self.unrecorded.push_back((ticket, place));
+    }
+
+    pub fn is_withheld(&self, untagged: KeyId) -> bool {
+        self.keys.get(&untagged) == Some(&false)
+    }
+
+    /// Whether every disk of the site has the tokens of these keys.
+    pub fn are_stored(&self, ids: impl IntoIterator<Item = KeyId>) -> bool {
+        ids.into_iter().all(|id| !self.keys.contains_key(&id.untagged()))
+    }
+
+    pub fn oldest_ticket(&self) -> Option<Ticket> {
+        self.unrecorded.front().map(|(ticket, _)| *ticket)
+    }
+
+    /// The caller is to withhold or release it.
+    pub fn take_oldest(&mut self) -> Option<Place> {
+        self.unrecorded.pop_front().map(|(_, place)| place)
+    }
+
+    pub fn release(&mut self, untagged: KeyId, commit: u64) {
+        self.keys.insert(untagged, true);
+        self.unstored.push_back((commit, untagged));
+    }
+
+    pub fn on_durable(&mut self, durable: u64) {
+        while let Some((_, untagged)) = self.unstored.pop_front_if(|(commit, _)| *commit <= durable) {
+            self.keys.remove(&untagged);
+        }
+    }
+}
