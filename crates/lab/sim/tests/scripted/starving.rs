@@ -1,6 +1,7 @@
 //! Sites whose machines are short of CPU, played as a string of pauses.
 
-use keybraid_core::{MILLISECOND, MachineId, Micros, Refusal, SECOND};
+use keybraid_core::wire::{MachineMessage, Packet};
+use keybraid_core::{Event, MILLISECOND, MachineId, Micros, Refusal, Role, SECOND};
 use keybraid_sim::world::{Delivery, Fault, Which};
 
 use crate::net::*;
@@ -39,6 +40,25 @@ fn machines_that_starve_together_keep_their_roles_and_are_quick_again_afterwards
     net.begin(Fault::Pause(A).at(Which::Active));
     net.rekey(&pair);
     assert_eq!(takeovers(&mut net), 1);
+}
+
+/// S11. Each roll call and new session would make other sites late in turn.
+#[test]
+fn a_stall_costs_no_roll_call_or_session_while_no_view_names_the_standby() {
+    for (which, stall_ms) in [(Which::Active, 250), (Which::Standby, 600)] {
+        let (mut net, pair) = covered();
+        net.world().command(MachineId::first(A), Event::StandAlone(true));
+        net.rekey_for(SECOND, &pair);
+        net.sent.clear();
+        let pause = net.begin(Fault::Pause(A).at(which));
+        net.wait(stall_ms * MILLISECOND);
+        assert_eq!(net.world().machine(MachineId::first(A).partner()).unwrap().role(), Role::Standby);
+        net.end(pause);
+        let calls_roll = |it: &Sent| {
+            matches!(it.packet, Packet::Machine(MachineMessage::Ping { misses_partner: true, .. }))
+        };
+        assert!(!net.sent.iter().any(calls_roll), "{which:?} stalled");
+    }
 }
 
 #[test]

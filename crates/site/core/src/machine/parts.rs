@@ -57,6 +57,11 @@ impl Parts {
             || run != self.port.run && planted::has(Bug::ResumeAfterTakeover)
     }
 
+    /// Whether that view names this run as its standby.
+    pub fn is_standby(&self) -> bool {
+        self.election.view().standbys.contains(&self.port.member())
+    }
+
     /// Whether the map and the last view agree that the node has no other machine.
     pub fn has_one_machine(&self) -> bool {
         !self.port.has_partner() && self.election.view().machines.len() < 2

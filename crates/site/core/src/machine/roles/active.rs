@@ -641,10 +641,11 @@ impl Active {
         let now = parts.port.time();
         let silent_since = self.standby.as_ref().and_then(|standby| standby.silent_since);
         // Nothing waits for a lone machine's standby, which may be busy with its copy.
-        let silence = if self.is_alone() { PATIENCE } else { SILENCE };
-        if silent_since.is_some_and(|at| !parts.awaits_partner(at + silence))
-            || (self.standby.is_some() && !parts.port.has_partner())
-        {
+        let is_given_up = |at| match self.is_alone() {
+            true => parts.port.has_waited_until(at + parts.port.patience(PATIENCE)),
+            false => !parts.awaits_partner(at + SILENCE),
+        };
+        if silent_since.is_some_and(is_given_up) || (self.standby.is_some() && !parts.port.has_partner()) {
             let unheard = self.standby.as_ref().filter(|standby| standby.confirmed == 0);
             self.unheard = unheard.map(|standby| (standby.session, now + PATIENCE));
             self.end_session();

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use crate::encoding::encode_secret;
 use crate::env::STARVED_SLACK;
 use crate::journal::{Records, decode};
+use crate::machine::health::reach::ANSWER_WITHIN;
 use crate::machine::lateness::Transit;
 use crate::machine::messages::{Call, Follow, Lead, Order, ToPartner};
 use crate::machine::parts::Parts;
@@ -20,6 +21,8 @@ use crate::{Batch, Denied, Grade, Micros, NodeId, Refusal, SECOND};
 const DISK_HUNG: Micros = 5 * SECOND;
 /// A standby that has yet to load its ledger would serve no sooner than a partner that has stalled for this long.
 const LOADING_TAKES: Micros = SECOND / 4;
+/// As long as an active machine waits for a standby that is catching up.
+const OUTSIDERS_PATIENCE: Micros = 3 * SECOND / 10;
 /// Keeps a message within its limit, since a call names up to 128 keys.
 const CALLS_PER_MESSAGE: usize = 512;
 
@@ -39,6 +42,8 @@ pub(in crate::machine) struct Following {
     known_moves: u64,
     beat_due: Micros,
     received: u64,
+    /// The last `Lead` after which it asked the voters whether it is a member.
+    asked_after: u64,
     sent: u64,
     /// The last `synced`, `could_win` and `wanted` that were sent.
     reported: (u64, bool, u64),
@@ -74,6 +79,7 @@ impl Following {
             known_moves: 0,
             beat_due: parts.port.time() + IDLE_BEAT,
             received: 0,
+            asked_after: 0,
             sent: 0,
             reported: (0, false, 0),
             writes: 0,
@@ -217,6 +223,21 @@ impl Following {
         }
         let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
         let overdue = OVERDUE + if disk.preload.is_behind() { LOADING_TAKES } else { 0 };
-        !is_hung && port.has_partner() && parts.awaits_partner(self.beat_due + overdue)
+        !is_hung && port.has_partner() && self.awaits_partner(parts, self.beat_due + overdue)
+    }
+
+    /// One that no view names cannot take over. Giving up would only cost it a roll call and a new copy, and on a busy
+    /// network those make other sites late in turn. A view may have named it unheard, so it does ask the voters.
+    fn awaits_partner(&mut self, parts: &mut Parts, due: Micros) -> bool {
+        if parts.is_standby() {
+            return parts.awaits_partner(due);
+        }
+        let Parts { port, election, .. } = parts;
+        if port.reached(due - ANSWER_WITHIN)
+            && std::mem::replace(&mut self.asked_after, self.received) != self.received
+        {
+            election.ask_now(port);
+        }
+        !port.has_waited_until(due + port.patience(OUTSIDERS_PATIENCE))
     }
 }

@@ -244,6 +244,12 @@ impl Machine {
                 self.end_session();
                 self.on_partner_message(line, message);
             }
+            // It says so only while it leads nobody.
+            (State::Following(following), ToPartner::Active(_))
+                if line == following.line && !parts.is_standby() =>
+            {
+                keeps_role = false
+            }
             (State::Waiting(waiting), ToPartner::Lead(lead))
                 if lead.session == waiting.session
                     && parts.is_active(lead.active)
