@@ -40,6 +40,9 @@ const CLOCK_SLACK_MS: u64 = 60_000;
 /// the disk to commits between pages.
 const SETTLE: Duration = Duration::from_millis(300);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
+/// A comparison reads over a minute of the trail. Roles that keep changing show a lack of CPU or a bad line, which that
+/// would add to. So each change within the second of these doubles the wait for it, from the first.
+const REST: [Duration; 2] = [Duration::from_millis(125), Duration::from_secs(4)];
 const PAGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_ASK_BYTES: u32 = 1024;
 const MAX_PAGE_BYTES: u32 = 64 << 20;
@@ -156,14 +159,18 @@ impl Refill {
 
     /// Any change of role may have cost entries.
     async fn follow(self, mut role: watch::Receiver<Role>) {
+        let mut rest = Duration::ZERO;
         while role.wait_for(|role| matches!(role, Role::Active | Role::Standby)).await.is_ok() {
+            let began = Instant::now();
             tokio::select! {
                 biased;
                 changed = role.changed() => if changed.is_err() {
                     return;
                 },
-                () = self.keep_whole() => {}
+                () = async { sleep(rest).await; self.keep_whole().await } => {}
             }
+            rest =
+                if began.elapsed() < REST[1] { (2 * rest).clamp(REST[0], REST[1]) } else { Duration::ZERO };
             self.is_copying.store(true, Ordering::SeqCst);
         }
     }
@@ -189,8 +196,8 @@ impl Refill {
         };
         self.is_copying.store(false, Ordering::SeqCst);
         // It notes a time only well after it, since a machine that was paused learns late that it is behind.
+        let mut stream = None;
         while self.has_partner() {
-            let mut stream = None;
             for _ in 0..NOTE_EVERY.as_secs() / TIP_EVERY.as_secs() {
                 sleep(TIP_EVERY).await;
                 self.note_tip(&mut stream).await;
@@ -198,8 +205,11 @@ impl Refill {
             let path = self.path.clone();
             let _ = spawn_blocking(move || whole.write(&path)).await;
             whole.until_ms = unix_ms();
-            let asked = async { ask(&mut self.dial().await?, (0..0, 0)).await };
-            whole.partners_end = asked.await.map_or(whole.partners_end, |(_, _, end)| end);
+            if let Some(mut open) = stream.take()
+                && let Ok((_, _, end)) = ask(&mut open, (0..0, 0)).await
+            {
+                (whole.partners_end, stream) = (end, Some(open));
+            }
         }
     }
 
