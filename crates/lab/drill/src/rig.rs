@@ -17,11 +17,15 @@ use crate::folder::Folder;
 use crate::journal::{Event, Journal};
 use crate::proxy::{Order, Proxy};
 use crate::resources::{Meter, Part};
+use crate::workers::cores;
 
 const READY_PATIENCE: Duration = Duration::from_secs(60);
 const STATUS_PERIOD: Duration = Duration::from_secs(1);
 /// A machine that takes longer to give its status is not the one that serves.
 const ROLE_PATIENCE: Duration = Duration::from_millis(500);
+/// The generator stands for every application's machine, and the proxy for the network, but each has only a thread's
+/// share of a full core. Beside more machines than this they would be the first to starve, so those then give way.
+const MACHINES_PER_CORE: usize = 4;
 const LINK_RECORD: &str = "link-record.jsonl";
 
 /// The fields are dropped in order, so the folder outlives the processes that write to it.
@@ -68,6 +72,7 @@ impl Rig {
                 .pins
                 .insert(machine.with_context(|| format!("there is no node named {name:?}"))?, cores.clone());
         }
+        cluster.gives_way = machines(network).count() > MACHINES_PER_CORE * cores();
         cluster.start()?;
         cluster.wait_ready(READY_PATIENCE).await?;
         cluster.publish()?;

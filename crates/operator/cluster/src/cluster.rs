@@ -17,7 +17,8 @@ use crate::inventory::LOCALHOST;
 use crate::ports::PortClaim;
 use crate::process::Process;
 use crate::{
-    Begun, ClusterFile, Deployment, Layout, NodeEntry, Operator, Options, Placement, SimulatorEntry, files,
+    Begun, Bundle, ClusterFile, Deployment, Layout, NodeEntry, Operator, Options, Placement, SimulatorEntry,
+    files,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -35,6 +36,8 @@ pub struct Cluster {
     claims: BTreeMap<u16, PortClaim>,
     /// The cores that these machines start on.
     pub pins: BTreeMap<MachineId, Vec<usize>>,
+    /// Machines run below this process's priority. [Crowded](is_crowd) ones choose a lower one for themselves.
+    pub gives_way: bool,
     _running: File,
 }
 
@@ -79,6 +82,7 @@ impl Cluster {
             simulator: None,
             claims,
             pins: BTreeMap::new(),
+            gives_way: false,
             _running: running,
         };
         cluster.claim_ports(&deployment).map_err(after_creating)?;
@@ -116,15 +120,23 @@ impl Cluster {
         let replacements = |id| (id, deployment.inventory.machine(id).replacements);
         let wanted: BTreeMap<_, _> = deployment.map.machines().map(replacements).collect();
         self.machines.retain(|id, member| wanted.get(id) == Some(&member.replacements));
-        let is_crowded = is_crowd(wanted.len());
-        for (id, replacements) in wanted {
-            if let Entry::Vacant(place) = self.machines.entry(id) {
-                let cores = self.pins.get(&id).cloned().unwrap_or_default();
-                let process = Process::start(&self.program, deployment.bundle(id), is_crowded, cores)?;
-                place.insert(Member { name: deployment.map.machine_name(id), replacements, process });
+        for (&id, &replacements) in &wanted {
+            if !self.machines.contains_key(&id) {
+                let process = self.start_machine(id, deployment.bundle(id), wanted.len())?;
+                self.machines
+                    .insert(id, Member { name: deployment.map.machine_name(id), replacements, process });
             }
         }
         Ok(())
+    }
+
+    fn start_machine(&self, id: MachineId, bundle: Bundle, of: usize) -> Result<Process> {
+        let cores = self.pins.get(&id).cloned().unwrap_or_default();
+        let process = Process::start(&self.program, bundle, is_crowd(of), cores)?;
+        if self.gives_way && !is_crowd(of) {
+            process.lower_priority()?;
+        }
+        Ok(process)
     }
 
     /// Waits until every node can issue keys, and every standby is in step. Fails at once if a process ends.
@@ -244,9 +256,7 @@ impl Cluster {
         let machine = machine.into();
         self.kill(machine)?;
         let bundle = self.process(machine)?.bundle.clone();
-        let cores = self.pins.get(&machine).cloned().unwrap_or_default();
-        *self.process(machine)? =
-            Process::start(&self.program, bundle, is_crowd(self.machines.len()), cores)?;
+        *self.process(machine)? = self.start_machine(machine, bundle, self.machines.len())?;
         Ok(())
     }
 

@@ -7,12 +7,14 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, getppid, kill_process};
+use rustix::process::{Pid, Signal, getppid, getpriority_process, kill_process, setpriority_process};
 
 use crate::Bundle;
 
 /// Tells a child which process it must die with.
 const PARENT_VARIABLE: &str = "KEYBRAID_PARENT";
+/// In steps of niceness. It leaves a thread about a ninth of its share.
+const LOWER_PRIORITY: i32 = 10;
 const LOG_TAIL_LINES: usize = 5;
 
 /// If a [`Cluster`](crate::Cluster) started this process, has the kernel kill it when that one ends
@@ -91,6 +93,12 @@ impl Process {
         SPAWNER.send((command, cores, reply))?;
         let child = spawned.recv()?.with_context(|| format!("cannot start {}", program.display()))?;
         Ok(Self { child, bundle, accounted_for: false })
+    }
+
+    /// Call at once after the start, since only its later threads inherit this.
+    pub fn lower_priority(&self) -> Result<()> {
+        let niceness = getpriority_process(None)? + LOWER_PRIORITY;
+        Ok(setpriority_process(Some(Pid::from_child(&self.child)), niceness)?)
     }
 
     pub fn pid(&self) -> u32 {

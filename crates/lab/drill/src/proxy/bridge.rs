@@ -77,6 +77,8 @@ struct Shared {
     trust: Trust,
     interference: watch::Receiver<Interference>,
     journal: Journal<Recorded>,
+    /// A machine that starts shakes hands with every other. On a real network that delays nobody else's packets.
+    handshakes: Workers,
 }
 
 impl Bridges {
@@ -95,8 +97,8 @@ impl Bridges {
         let ids =
             peers.iter().map(|(machine, peer)| (peer.credentials.identity.name.clone(), *machine)).collect();
         let (sender, interference) = watch::channel(Interference::default());
-        let shared =
-            Arc::new(Shared { lines: SharedLines::new(seed), peers, ids, trust, interference, journal });
+        let (lines, handshakes) = (SharedLines::new(seed), Workers::new("proxy-tls", threads)?);
+        let shared = Arc::new(Shared { lines, peers, ids, trust, interference, journal, handshakes });
         for ((machine, listener), workers) in ports.into_iter().zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
             let tls = keybraid_tls::peer_server(&shared.peers[&machine].credentials, &shared.trust)?;
@@ -149,7 +151,7 @@ impl Shared {
         if let Some(asked) = hello.client_hello().alpn() {
             Arc::make_mut(&mut tls).alpn_protocols = asked.map(Vec::from).collect();
         }
-        let mut near = Box::pin(hello.into_stream(tls)).await?;
+        let mut near = self.handshakes.spawn(async { hello.into_stream(tls).await }).await??;
         let dialler = *self.ids.get(&Identity::of_peer(near.get_ref().1)?.name).context("unknown dialler")?;
         self.joined(dialler, callee).await?;
         self.lines.shake_hands(dialler, callee).await;
@@ -158,7 +160,9 @@ impl Shared {
         let mut tls = keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?;
         let protocol = near.get_ref().1.alpn_protocol().map(Vec::from);
         Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.clone());
-        let mut far = Box::pin(TlsConnector::from(tls).connect(ServerName::from(listen.ip()), far)).await?;
+        let name = ServerName::from(listen.ip());
+        let mut far =
+            self.handshakes.spawn(async { TlsConnector::from(tls).connect(name, far).await }).await??;
         if protocol.is_some() {
             // Machines comparing configurations or audit trails, or taking a pulse. Those hold no key.
             let (mut interference, is_pulse) =
