@@ -9,7 +9,7 @@ from bugs.rig import Faults, bug, bundle, ring
 from bugs.rig.tools import wait_for
 
 
-@bug("P195", "open", "whole edition", seconds=20)
+@bug("P195", "fixed", seconds=20)
 def behind_a_whole_edition(control: bool) -> Faults:
     with bundle(ring(a=["alice"], b=["bob"], c=[])) as net, ThreadPoolExecutor() as commands:
         with (net.dir / "applications.jsonl").open("a") as file:

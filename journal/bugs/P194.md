@@ -1,11 +1,15 @@
-# P194: a whole edition of a million applications takes 1 GB at each node
+# P194: a whole edition of a million applications took 1 GB at each node
 
-**Known issue.** With a million applications, a node takes 0.9 to 1.1 GB while a whole edition arrives, against a goal of 256 MB. Give it that much, or it may be killed at each `sync`.
+**Found by** [measuring deltas](../decisions/deltas.md#measured).
 
-**Found by** [measuring deltas](../decisions/deltas.md#measured). Between whole editions it takes about 210 MB. One comes with any change but to applications, and after each 16 MiB of deltas.
+**Causes and fixes.** [The decision](../decisions/whole-editions-at-a-million.md) has the figures.
 
-**Cause.** The pieces, the update and the replacement each hold the 120 MB of files, and the new index is built beside the old one.
+| Cause | Fix |
+|---|---|
+| The pieces, the update and the replacement each held the 120 MB of files | Pieces wait in a file with no name, and are read from there as a stream |
+| The records were parsed whole, and a node kept 500 bytes for each of its applications' keys | They are streamed too, and a key takes 20 bytes |
+| Locked memory stays with the arena of the thread that used it | All work on editions shares one arena |
 
-**Fix to try.** Write pieces to disk as they come, and build the index from that file. A whole edition that only takes in deltas could keep the index that the node has.
+**Limits.** A read-only bundle keeps its changed files in memory, and so still needs about 1 GB. Under approvals a node reads its records whole when it is sent its own files.
 
-**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`. Its 250,000 applications have no certificates, and took 185 MB, or 125 MB before [each enrolment was named](L1261.md).
+**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`, with a quarter of the applications and no certificates.

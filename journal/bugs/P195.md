@@ -1,13 +1,12 @@
-# P195: with a million applications, a revocation can take 20 s
-
-**Known issue.** With a million applications, a revocation takes about 20 s if it falls in or behind a whole edition.
+# P195: with a million applications, a revocation could take 20 s
 
 **Found by** [measuring deltas](../decisions/deltas.md#open).
 
 **Cause.** A whole edition holds the directory's lock while it is made, and until it has been sent.
 
-**Fixed in part.** Revoking a guaranteed application made a whole edition too, as a model found by [testing](../reviews/deltas-and-guarantees.md). It is now a delta, and the next whole edition frees the rate.
+**Fix.** In a large directory, a revocation that has not been begun after 400 ms, for whatever reason, [goes ahead](../decisions/whole-editions-at-a-million.md) without the lock. The next change takes it in.
+Revoking a guaranteed application made a whole edition too, as a model found by [testing](../reviews/deltas-and-guarantees.md). It is a delta, and the next whole edition frees the rate.
 
-**Fix to try.** Let go of the lock before sending, and give a delta's head to machines that lack its base.
+**Limits.** It still waits under approvals, before `finalise`, in a batch from a file, and behind a line of its stream that names the same application.
 
-**Test.** `bugs/cases/p195_revocation_in_a_whole_edition.py`.
+**Tests.** `editions::urgent`, and `bugs/cases/p195_revocation_in_a_whole_edition.py`.

@@ -95,8 +95,28 @@ def under_load(net: Net, count: int, seconds: int) -> None:
         report(f"{name}: {missed.total()} of {len(calls)} missed {json.dumps(missed)}, longest {max(it.took for it in calls) * 1000:.0f} ms")
 
 
+def revoke_during(net: Net, *words: str) -> None:
+    """While the command makes a whole edition, an application at d is revoked every second."""
+    names = [f"brief-{time.time_ns()}-{number}" for number in range(120)]
+    net.must("batch", "-", input="".join(f"enrol {name} --node d\n" for name in names))
+    admin: list[str | Path] = [KEYBRAID, "admin", "--dir", net.dir]
+    began, before, waits = now(), cpu_s(net), []
+    commands = [subprocess.Popen([*admin, *words], stdout=subprocess.DEVNULL)]
+    while commands[0].poll() is None:
+        client = net.client(names.pop(), "d")
+        wait_for("service", lambda: client.call("alice", "status").status == 200)  # noqa: B023
+        asked = now()
+        commands.append(subprocess.Popen([*admin, "revoke", client.app], stdout=subprocess.DEVNULL))
+        while client.call("alice", "status").status == 200:
+            time.sleep(0.01)
+        waits.append(now() - asked)
+        time.sleep(max(0, asked + 1 - now()))
+    report(f"a whole edition: {now() - began:.1f} s, with {cpu_s(net) - before:.1f} s of a node's CPU;", memory(net))
+    report(f"{len(waits)} revocations in it held after a median of {statistics.median(waits):.2f} s, and at most {max(waits):.2f} s")
+    report("the commands ended with", dict(Counter(command.wait() for command in commands)), memory(net))
+
+
 def measure(net: Net, count: int, seconds: int = 30) -> None:
-    create(net, count)
     net.install_all()
     report("started:", memory(net))
     enrol(net, "early")
@@ -108,13 +128,13 @@ def measure(net: Net, count: int, seconds: int = 30) -> None:
     net.start("d")
     net.settle("d")
     report(f"ready {now() - began:.1f} s after a start:", memory(net))
-    before = cpu_s(net)
-    report(f"a whole edition: {timed(net, 'sync'):.1f} s, with {cpu_s(net) - before:.1f} s of a node's CPU;", memory(net))
+    revoke_during(net, "sync")
 
 
 if __name__ == "__main__":
     with Net() as network:
         try:
+            create(network, int(sys.argv[1]))
             measure(network, *map(int, sys.argv[1:]))
         finally:
             shutil.rmtree(network.root)

@@ -3,6 +3,7 @@
 
 mod deltas;
 mod earlier_bundles;
+mod urgent;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

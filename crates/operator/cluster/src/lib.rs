@@ -40,6 +40,7 @@ mod survey;
 mod sync;
 mod tokens;
 mod transaction;
+mod urgent;
 
 pub use cluster::Cluster;
 pub use cluster_file::{AppEntry, ClusterFile, NodeEntry, SimulatorEntry};
@@ -61,3 +62,4 @@ pub use proposal::Proposal;
 pub use pull::{Pulled, Verdict, adopt_edition, changes_beyond, pull, stage_approved};
 pub use survey::Survey;
 pub use transaction::Unfinished;
+pub use urgent::{SavedAhead, revoke_ahead};

@@ -26,6 +26,7 @@ pub(crate) struct Lookup {
     pub inventory: Inventory,
     /// The highest `recovery_since`.
     pub last_stamp: u64,
+    made_from: [Option<Stamp>; 5],
     file: BufReader<File>,
     /// Of the first entry, and of the end.
     offsets: std::ops::Range<u64>,
@@ -65,11 +66,14 @@ impl Lookup {
     }
 
     pub fn open(layout: &Layout) -> Option<Self> {
+        Self::open_even_if_stale(layout).filter(|lookup| lookup.made_from == sources(layout))
+    }
+
+    pub fn open_even_if_stale(layout: &Layout) -> Option<Self> {
         let (mut file, mut first) = (BufReader::new(File::open(path(layout)).ok()?), String::new());
         let offsets = file.read_line(&mut first).ok()? as u64..file.get_ref().metadata().ok()?.len();
-        let (made_from, inventory, last_stamp): ([Option<Stamp>; 5], _, _) =
-            serde_json::from_str(&first).ok()?;
-        (made_from == sources(layout)).then_some(Self { inventory, last_stamp, file, offsets })
+        let (made_from, inventory, last_stamp) = serde_json::from_str(&first).ok()?;
+        Some(Self { inventory, last_stamp, made_from, file, offsets })
     }
 
     /// Those whose names read the same as this.

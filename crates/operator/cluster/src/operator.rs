@@ -22,7 +22,7 @@ use tokio::sync::Mutex;
 use crate::entry::amendments;
 use crate::files::Stamp;
 use crate::inventory::Inventory;
-use crate::{Layout, Placement, files, lookup, transaction};
+use crate::{IdentityFiles, Layout, Placement, files, lookup, transaction};
 
 /// A paused node accepts a connection and then says nothing.
 pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(5);
@@ -89,6 +89,22 @@ impl Operator {
             let inventory = Inventory::of_machines(&layout)?;
             (layout.operator(), inventory.simulators, inventory.placement == Placement::Loopback)
         };
+        Self::assemble(layout, map, cas, own, (simulators, is_local))
+    }
+
+    /// With no simulators. It reads no large file, and does not wait for a change to be written.
+    pub(crate) fn of_nodes(layout: Layout, map: NetworkMap) -> Result<Self> {
+        let (cas, own) = (Trust::load([layout.ca()])?, layout.operator());
+        Self::assemble(layout, map, cas, own, Default::default())
+    }
+
+    fn assemble(
+        layout: Layout,
+        map: NetworkMap,
+        cas: Trust,
+        own: IdentityFiles,
+        (simulators, is_local): (BTreeMap<String, String>, bool),
+    ) -> Result<Self> {
         let own = Credentials::load(&own.cert, &own.key)?;
         let trust = map.narrow(&cas)?;
         let tls = api_client(&own, &trust, Role::Node)?;

@@ -8,12 +8,16 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use keybraid_config::admin_api::CONFIGURATION_PATH;
+use keybraid_config::{Edition, Update};
 use keybraid_core::{MachineId, NodeId};
+use keybraid_etsi::{Request, StatusCode};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout_at};
 
-use crate::delivery::deliver_deltas;
+use crate::delivery::{deliver_deltas, has_status};
 use crate::operator::CALL_LIMIT;
+use crate::urgent::Urgent;
 use crate::{Operator, Survey};
 
 const DRAWN: usize = 64;
@@ -29,12 +33,12 @@ impl Operator {
         needed: &BTreeSet<NodeId>,
     ) -> Result<Option<Survey>> {
         let Some(own) = self.layout.editions()?.in_force else { return Ok(None) };
-        let concerned =
-            self.map.machines().filter(|it| homes.contains(&it.node) || needed.contains(&it.node));
-        let drawn = self.map.machines().choose_multiple(&mut rand::rng(), DRAWN);
-        let (asked, mut survey) = (BTreeSet::from_iter(concerned.chain(drawn)), Survey::default());
+        let (asked, mut survey) = (self.draw_beside(&(homes | needed)), Survey::default());
         let ask = |this: Arc<Self>, machine| async move { this.machine_status(machine).await };
-        for (machine, report) in self.briefly(asked, needed.clone(), GRACE, ask).await {
+        let reports = self.briefly(asked, needed.clone(), GRACE, ask).await;
+        let sent_ahead = Urgent::read(&self.layout)?.ids;
+        for (machine, mut report) in reports {
+            report.revision.editions.retain(|id| !sent_ahead.contains(id));
             let [id] = &report.revision.editions[..] else { return Ok(None) };
             if own.deltas_after(id).is_none() {
                 return Ok(None);
@@ -58,6 +62,32 @@ impl Operator {
         let machines = survey.certificates.keys().copied().collect();
         let outcomes = self.briefly(machines, BTreeSet::new(), Duration::ZERO, send).await;
         Ok(outcomes.iter().filter(|(_, is_in_force)| *is_in_force).count())
+    }
+
+    /// The same for an edition of revocations alone, whose applications may call the `homes`.
+    pub(crate) async fn seed_revocations(
+        self: &Arc<Self>,
+        homes: &BTreeSet<NodeId>,
+        edition: Edition,
+    ) -> usize {
+        let body = serde_json::to_vec(&Update::shared(vec![edition], [])).expect("an edition is plain data");
+        let send = |this: Arc<Self>, machine| {
+            let request = Request::post(CONFIGURATION_PATH, body.clone());
+            async move {
+                // It follows no edition, and holds all the same.
+                let sent = this.call_machine(machine, &request).await.map(drop);
+                sent.or_else(
+                    |cause| if has_status(&cause, StatusCode::CONFLICT) { Ok(()) } else { Err(cause) },
+                )
+            }
+        };
+        self.briefly(self.draw_beside(homes), BTreeSet::new(), GRACE, send).await.len()
+    }
+
+    /// The machines of these nodes, and some others.
+    fn draw_beside(&self, nodes: &BTreeSet<NodeId>) -> BTreeSet<MachineId> {
+        let drawn = self.map.machines().choose_multiple(&mut rand::rng(), DRAWN);
+        self.map.machines().filter(|it| nodes.contains(&it.node)).chain(drawn).collect()
     }
 
     /// Leaves out the calls that fail or are slow. Those go on, since giving one up would close its connection.

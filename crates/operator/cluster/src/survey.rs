@@ -18,6 +18,7 @@ use crate::operator::{CALL_LIMIT, NODES_AT_ONCE};
 use crate::recoveries::Recoveries;
 use crate::snapshot::Snapshot;
 use crate::transaction::is_same_file;
+use crate::urgent::Urgent;
 
 #[derive(Default)]
 pub struct Survey {
@@ -236,6 +237,8 @@ impl Operator {
         let ever = own.in_force.iter().fold(cas.without_lists()?, |cas, own| own.widen(cas, &nothing));
         let is_genuine = |edition: &Edition| is_signed_under(edition, &ever, &nothing);
 
+        let sent_ahead = Urgent::read(&self.layout)?.ids;
+        found.retain(|edition| sent_ahead.iter().all(|id| id != edition.id()));
         found.retain(|edition| own.in_force.as_ref().is_none_or(|own| !own.supersedes(edition)));
         // Or the next approved change would build on it unseen. But most nodes may have come to another rule.
         if let Some(rule) = &self.map.approvals {

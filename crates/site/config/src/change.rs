@@ -172,7 +172,7 @@ fn remove_used_next_key([old, new]: [&Loaded; 2]) -> Result<()> {
     let path = next_key_path(&new.folder.join(&new.settings.key));
     let Ok(next) = read_pem(&path).and_then(|key| key_id(&key)) else { return Ok(()) };
     let is_used = [old, new].iter().any(|config| config.credentials.identity.key_id == next);
-    if is_used { remove_durably(&path) } else { Ok(()) }
+    if is_used && !new.folder.is_read_only() { remove_durably(&path) } else { Ok(()) }
 }
 
 /// The update's map, if it is that of a later edition and does not have this machine.
@@ -219,7 +219,7 @@ fn advance(
     next.into_iter().for_each(|next| editions.put_in_force(next));
 
     match &editions.in_force {
-        Some(edition) => check_against(edition, old, &mut update)?,
+        Some(edition) => check_against(edition, old, &update)?,
         None if offered.is_some() => return Err(Refused::Invalid(anyhow!("its signer is not believed"))),
         None => {}
     }
@@ -245,7 +245,7 @@ fn advance(
 }
 
 /// Checks that the update is for this edition, and that between it and the disk the node has the files.
-fn check_against(edition: &Edition, old: &Loaded, update: &mut Update) -> Result<(), Refused> {
+fn check_against(edition: &Edition, old: &Loaded, update: &Update) -> Result<(), Refused> {
     if edition.format > FORMAT {
         return Err(Refused::Invalid(anyhow!("{edition} needs a later release of Keybraid on this node")));
     }
@@ -256,15 +256,15 @@ fn check_against(edition: &Edition, old: &Loaded, update: &mut Update) -> Result
     }
     let mut lacking = BTreeMap::new();
     for file in SharedFile::ALL {
-        match update.file_mut(file) {
-            Some(text) if edition.has(file, text) => {}
+        match update.digest(file) {
+            Some(digest) if digest == edition.digest(file) => {}
             Some(_) => {
                 return Err(Refused::Stale(anyhow!(
                     "this is not the {} of {edition}; {CATCH_UP}",
                     file.name()
                 )));
             }
-            None if old.shared_file(file, edition.digest(file)).is_some() => {}
+            None if old.has_file(file, edition.digest(file)) => {}
             None => drop(lacking.insert(file, edition.digest(file).to_owned())),
         }
     }
@@ -276,7 +276,8 @@ fn check_is_recorded(update: &Update, edition: Option<&Edition>, old: &Loaded) -
     if !update.has_own_files() {
         return Ok(());
     }
-    let records = update.records.clone().or_else(|| old.shared_file(SharedFile::Records, digest));
+    let records = update.text(SharedFile::Records).and_then(|text| text.load().ok());
+    let records = records.or_else(|| old.shared_file(SharedFile::Records, digest));
     check_own_files(update, &old.settings.name, &records.context("records.json is damaged")?)
 }
 

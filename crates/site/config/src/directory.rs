@@ -1,5 +1,6 @@
 //! `applications.jsonl`: every application in the network, one JSON object to a line.
 
+use std::io::BufRead;
 use std::num::NonZeroU32;
 
 use anyhow::{Context, Result};
@@ -131,20 +132,23 @@ impl Application {
 
 /// Each application with its line number. Blank lines are skipped, and an unknown member is refused.
 pub fn parse_directory(text: &str) -> impl Iterator<Item = Result<(usize, Application)>> {
-    parse_lines(text, parse_known)
+    read_directory(text.as_bytes(), true)
 }
 
-/// The same, but it skips members that a later release has added.
-pub(super) fn read_directory(text: &str) -> impl Iterator<Item = Result<(usize, Application)>> {
-    parse_lines(text, |line| Ok(serde_json::from_str(line)?))
-}
-
-fn parse_lines(
-    text: &str,
-    parse: fn(&str) -> Result<Application>,
+/// Unless it `is_strict`, it skips members that a later release has added.
+pub(super) fn read_directory(
+    text: impl BufRead,
+    is_strict: bool,
 ) -> impl Iterator<Item = Result<(usize, Application)>> {
-    let lines = (1..).zip(without_bom(text).lines()).filter(|(_, line)| !line.trim().is_empty());
-    lines.map(move |(number, line)| Ok((number, parse(line).with_context(|| format!("line {number}"))?)))
+    let parse = move |number, line: String| {
+        let line = if number == 1 { without_bom(&line) } else { &line };
+        let parse = || if is_strict { parse_known(line) } else { Ok(serde_json::from_str(line)?) };
+        (!line.trim().is_empty()).then(parse).transpose()
+    };
+    (1..).zip(text.lines()).filter_map(move |(number, line)| {
+        let parsed = line.map_err(Into::into).and_then(|line| parse(number, line));
+        Some(parsed.with_context(|| format!("line {number}")).transpose()?.map(|it| (number, it)))
+    })
 }
 
 pub fn directory_text<'a>(applications: impl IntoIterator<Item = &'a Application>) -> String {

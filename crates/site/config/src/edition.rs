@@ -520,6 +520,9 @@ impl Edition {
                 && keeps(self, other)
                 && (!keeps(other, self) || self.id() >= other.id());
         }
+        if other.only_revokes_applications() && other.revocations.check_kept_by(&self.revocations).is_ok() {
+            return true;
+        }
         self.follows(other)
             // Deltas only add revocations, and gathering them all is slow.
             && (self.deltas_after(other.id()).is_some() || other.revocations.check_kept_by(&self.revocations).is_ok()

@@ -1,6 +1,7 @@
 //! Reads a node's files, each from an [`Update`] if it is there, and otherwise from the disk.
 
 use std::collections::{BTreeSet, HashMap};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -8,9 +9,11 @@ use keybraid_etsi::Endpoint;
 use keybraid_tls::{
     Credentials, Identity, Pem, Role, Trust, key_id, next_key_path, pem_text, read_key, uri_in,
 };
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use super::folder::{Folder, Replacement};
+use super::parts::{Digesting, Text};
 use super::settings::{DeviceSettings, NodeSettings};
 use super::text::{sha256_hex, without_bom};
 use super::update::Update;
@@ -52,6 +55,36 @@ impl<'a> Files<'a> {
         self.read(path, new, |folder, path| Ok(folder.text(path)?.into()), parse)
     }
 
+    /// The same for a file that may be too large to hold.
+    pub fn scan<T>(
+        &mut self,
+        path: &Path,
+        new: Option<Text>,
+        parse: impl FnOnce(&mut dyn BufRead) -> Result<T>,
+    ) -> Result<T> {
+        let path = self.folder.join(path);
+        self.replacements.extend(new.clone().and_then(|text| self.folder.replacement_by(&path, text)));
+        let scan = || {
+            let bytes =
+                new.map_or_else(|| self.folder.reader(&path, 0), |text| Ok(Box::new(text.reader(0))))?;
+            let mut reader = BufReader::with_capacity(1 << 16, Digesting(bytes, Sha256::new()));
+            let parsed = parse(&mut reader)?;
+            io::copy(&mut reader, &mut io::sink())?;
+            self.note_digest(&path, hex::encode(reader.into_inner().1.finalize())).map(|()| parsed)
+        };
+        scan().with_context(|| path.display().to_string())
+    }
+
+    /// One file may serve twice, but a change to it for one use must not spoil it for the other.
+    fn note_digest(&mut self, path: &Path, digest: String) -> Result<()> {
+        let agrees = *self.digests.entry(path.into()).or_insert_with(|| digest.clone()) == digest;
+        ensure!(
+            agrees,
+            "this file is named for two uses, and the change gives it different contents for each"
+        );
+        Ok(())
+    }
+
     fn pem(&mut self, path: &Path, new: Option<&str>) -> Result<Zeroizing<String>> {
         self.read(path, new, read_pem, |text| Ok(without_bom(text).to_owned().into()))
     }
@@ -65,19 +98,11 @@ impl<'a> Files<'a> {
     ) -> Result<T> {
         let path = self.folder.join(path);
         self.replacements.extend(new.and_then(|text| self.folder.replacement(&path, text)));
-        // One file may serve twice, but a change to it for one use must not spoil it for the other.
-        let parse = |text: &str| {
-            let digest = sha256_hex(text);
-            let agrees = *self.digests.entry(path.clone()).or_insert_with(|| digest.clone()) == digest;
-            ensure!(
-                agrees,
-                "this file is named for two uses, and the change gives it different contents for each"
-            );
-            parse(text)
-        };
+        let folder = self.folder;
+        let parse = |text: &str| self.note_digest(&path, sha256_hex(text)).and_then(|()| parse(text));
         let parsed = match new {
             Some(text) => parse(text),
-            None => read(self.folder, &path).and_then(|text| parse(&text)),
+            None => read(folder, &path).and_then(|text| parse(&text)),
         };
         parsed.with_context(|| path.display().to_string())
     }

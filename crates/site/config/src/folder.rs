@@ -19,10 +19,10 @@ use zeroize::Zeroizing;
 use super::delta::{Delta, deltas_text};
 use super::edition::Edition;
 use super::editions::{DELTAS_FILE, EDITION_FILE};
+use super::parts::Text;
 use super::sealed::SealedFile;
 use super::settings::NodeSettings;
 use super::storage_key::StorageKeyFile;
-use super::text::sha256_hex;
 
 /// The record's name in the data folder, where it is if the node cannot write beside `node.toml`.
 const SEALED_RECORD: &str = "configuration";
@@ -33,7 +33,7 @@ pub struct Replacement {
     pub(super) path: PathBuf,
     /// The digest of what it replaces.
     before: Option<String>,
-    text: Arc<Zeroizing<String>>,
+    text: Text,
 }
 
 #[derive(Clone)]
@@ -96,7 +96,9 @@ impl Folder {
         let path = self.join(EDITION_FILE);
         let is_later = || {
             let put = Edition::parse(&fs::read_to_string(&path).ok()?).ok()?;
-            Edition::parse(&saved.text).ok().map(|saved| saved.id() != put.id() && saved.follows(&put))
+            Edition::parse(&saved.text.load().ok()?)
+                .ok()
+                .map(|saved| saved.id() != put.id() && saved.follows(&put))
         };
         self.join(&saved.path) == path && digest_of(&path) != saved.before && is_later() == Some(true)
     }
@@ -109,43 +111,53 @@ impl Folder {
         self.settings_path.with_file_name("").join(path)
     }
 
-    fn recorded(&self, path: &Path) -> Option<&str> {
+    fn recorded(&self, path: &Path) -> Option<&Text> {
         let path = self.join(path);
-        self.unwritten.iter().find(|file| self.join(&file.path) == path).map(|file| file.text.as_str())
+        self.unwritten.iter().find(|file| self.join(&file.path) == path).map(|file| &file.text)
     }
 
     /// Its text is in force from the record, and the file itself has another.
     pub fn is_stale(&self, path: &Path) -> bool {
-        self.recorded(path).is_some_and(|text| digest_of(&self.join(path)) != Some(sha256_hex(text)))
+        self.recorded(path).is_some_and(|text| digest_of(&self.join(path)).as_ref() != Some(&text.sha256))
+    }
+
+    pub(super) fn digest(&self, path: &Path) -> Option<String> {
+        self.recorded(path).map_or_else(|| digest_of(&self.join(path)), |text| Some(text.sha256.clone()))
     }
 
     pub(super) fn bytes(&self, path: &Path) -> io::Result<Vec<u8>> {
-        self.recorded(path).map_or_else(|| fs::read(self.join(path)), |text| Ok(text.into()))
+        self.recorded(path).map_or_else(|| fs::read(self.join(path)), |text| text.load().map(Into::into))
     }
 
     pub(super) fn text(&self, path: &Path) -> io::Result<String> {
-        self.recorded(path).map_or_else(|| fs::read_to_string(self.join(path)), |text| Ok(text.into()))
+        self.recorded(path).map_or_else(|| fs::read_to_string(self.join(path)), Text::load)
+    }
+
+    /// From `start` bytes in.
+    pub(super) fn reader(&self, path: &Path, start: usize) -> io::Result<Box<dyn Read>> {
+        if let Some(text) = self.recorded(path) {
+            return Ok(Box::new(text.reader(start)));
+        }
+        let mut file = File::open(self.join(path))?;
+        file.seek(SeekFrom::Start(start as u64))?;
+        Ok(Box::new(file))
     }
 
     /// At most this many bytes, from `start`.
     pub(super) fn part(&self, path: &Path, start: usize, bytes: usize) -> Option<String> {
-        if let Some(text) = self.recorded(path) {
-            return text.get(start..start.saturating_add(bytes).min(text.len())).map(Into::into);
-        }
-        let mut file = File::open(self.join(path)).ok()?;
-        file.seek(SeekFrom::Start(start as u64)).ok()?;
-        io::read_to_string(file.take(bytes as u64)).ok()
+        io::read_to_string(self.reader(path, start).ok()?.take(bytes as u64)).ok()
     }
 
     /// `None` if the file already holds this text.
     pub(super) fn replacement(&self, path: &Path, text: &str) -> Option<Replacement> {
+        self.replacement_by(path, text.to_owned().into())
+    }
+
+    pub(super) fn replacement_by(&self, path: &Path, text: Text) -> Option<Replacement> {
         let before = digest_of(&self.join(path));
-        let is_same = self.recorded(path).map_or_else(|| before == Some(sha256_hex(text)), |old| old == text);
-        (!is_same).then(|| Replacement {
-            path: path.strip_prefix(self.join("")).unwrap_or(path).into(),
-            before,
-            text: Arc::new(text.to_owned().into()),
-        })
+        let in_force = self.recorded(path).map_or(before.as_ref(), |old| Some(&old.sha256));
+        let path = path.strip_prefix(self.join("")).unwrap_or(path).into();
+        (in_force != Some(&text.sha256)).then_some(Replacement { path, before, text })
     }
 
     /// Returns the folder as it then is. With no files, it only finishes what an earlier change has left.
@@ -233,7 +245,9 @@ impl Folder {
     fn write_files(&mut self, sealed: Option<&SealedFile>) -> Result<()> {
         let record = sealed.map_or_else(|| self.record_path(), |sealed| sealed.path.clone());
         for file in std::mem::take(&mut self.unwritten) {
-            if let Err(cause) = write_durably(&self.join(&file.path), file.text.as_bytes()) {
+            if let Err(cause) = write_with(&self.join(&file.path), |out| {
+                file.text.try_for_each(|text| out.write_all(text.as_bytes()))
+            }) {
                 tracing::warn!("{cause:#}. Its new text is in force from {}", record.display());
                 self.unwritten.push(file);
             }

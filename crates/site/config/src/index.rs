@@ -110,6 +110,15 @@ impl AppIndex {
         nodes: &HashMap<String, NodeId>,
         here: NodeId,
     ) -> Result<(Self, Moves)> {
+        Self::of_lines(read_directory(text.as_bytes(), false), amendments, nodes, here)
+    }
+
+    pub(super) fn of_lines(
+        lines: impl Iterator<Item = Result<(usize, Application)>>,
+        amendments: impl IntoIterator<Item = Application>,
+        nodes: &HashMap<String, NodeId>,
+        here: NodeId,
+    ) -> Result<(Self, Moves)> {
         let shards = std::iter::repeat_n(Arc::default(), SHARDS).collect();
         let mut index = Self { shards, hasher: DefaultHashBuilder::default(), here, applications_here: 0 };
         let mut moves = Moves::default();
@@ -122,7 +131,7 @@ impl AppIndex {
             moves.refuges.set(name, refuge);
             anyhow::Ok(())
         };
-        for line in read_directory(text) {
+        for line in lines {
             let (line, application) = line?;
             let is_new = index.entry(&application.name).is_none_or(|known| known.state == State::Unlisted);
             ensure!(is_new, "line {line}: {:?} is listed twice", application.name);

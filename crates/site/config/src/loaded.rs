@@ -1,6 +1,7 @@
 //! A whole configuration, read, checked and ready for use.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io::{self, BufRead};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 
 use super::approvals::Approvals;
-use super::directory::parse_directory;
+use super::directory::read_directory;
 use super::edition::{Edition, SharedFile};
 use super::editions::{ASIDE_FILE, AWAITED_FILE, DELTAS_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
@@ -117,13 +118,16 @@ impl Loaded {
         ensure!(distinct, "{}: witnesses must be other nodes, each named once", settings_path.display());
         witnesses.retain(|witness| !map.nodes[witness.index()].retired);
 
-        let (directory, moves) = files.parse(&settings.directory, update.directory.as_deref(), |text| {
-            if !is_signed {
-                parse_directory(text).try_for_each(|line| line.map(drop))?;
-            }
-            let deltas = editions.in_force.iter().flat_map(Edition::deltas);
-            AppIndex::build(text, deltas.flat_map(|delta| delta.body().applications), &ids, id)
-        })?;
+        let (directory, moves) =
+            files.scan(&settings.directory, update.text(SharedFile::Directory), |text| {
+                let deltas = editions.in_force.iter().flat_map(Edition::deltas);
+                AppIndex::of_lines(
+                    read_directory(text, !is_signed),
+                    deltas.flat_map(|delta| delta.body().applications),
+                    &ids,
+                    id,
+                )
+            })?;
         let records = Path::new(SharedFile::Records.name());
         let may_be_denied = |name: &str| {
             directory.find(name).is_none_or(|it| it.node == id)
@@ -131,9 +135,14 @@ impl Loaded {
         };
         // Release 0.3.0's commands refuse a map that lists witnesses.
         let lists = |text: &str| (is_signed && map.formats.are_of_0_3_0()).then(|| witness_lists(text, &ids));
-        let read_past = |text: &str| Ok((Past::parse(text, may_be_denied), lists(text)));
+        let read_past = |text: &mut dyn BufRead| match map.formats.are_of_0_3_0() {
+            true => io::read_to_string(text)
+                .map(|all| (Past::read(all.as_bytes(), may_be_denied), lists(&all)))
+                .map_err(Into::into),
+            false => Ok((Past::read(text, may_be_denied), None)),
+        };
         // The node can start without.
-        let past = is_signed.then(|| files.parse(records, update.records.as_deref(), read_past).ok());
+        let past = is_signed.then(|| files.scan(records, update.text(SharedFile::Records), read_past).ok());
         let (past, signed_lists) = past.flatten().unwrap_or_else(|| (Past::default(), lists("")));
         topology.witness_lists.extend(signed_lists.into_iter().flatten());
         topology.removed_standbys.extend(past.removed_standbys(&map));
@@ -439,8 +448,11 @@ impl Loaded {
     }
 
     pub fn alarms(&self) -> impl Iterator<Item = AlarmKind> + use<> {
-        let is_expected = |it: &Edition| self.approvals.is_some() && it.only_revokes_applications();
-        let conflict = self.editions.rivals().find(|it| !is_expected(it)).map(|_| AlarmKind::ConfigConflict);
+        let conflict = self
+            .editions
+            .rivals()
+            .find(|it| !it.only_revokes_applications())
+            .map(|_| AlarmKind::ConfigConflict);
         let needs_second = self.nodes[self.core.id.index()].second_mask_salt.is_some();
         let lacks_mask = self.core.own_mask.as_ref().is_none_or(|masks| needs_second && !masks.has_second());
         let no_mask = lacks_mask.then_some(AlarmKind::NoMask);
@@ -450,6 +462,10 @@ impl Loaded {
     /// The file's text, if what is on disk has this digest.
     pub fn shared_file(&self, file: SharedFile, digest: &str) -> Option<String> {
         self.folder.text(self.path_of(file)).ok().filter(|text| sha256_hex(text) == digest)
+    }
+
+    pub(super) fn has_file(&self, file: SharedFile, digest: &str) -> bool {
+        self.folder.digest(self.path_of(file)).is_some_and(|own| own == digest)
     }
 
     /// One of an edition that it holds, or of a file in force. It reads the disk.

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::delta::Delta;
 use super::edition::{Edition, SharedFile};
 use super::editions::Editions;
+use super::parts::{Part, Text};
+use super::text::sha256_hex;
 
 /// What is in force. Files are named by their SHA-256, in hex.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,9 @@ pub struct Update {
     /// `second-mask.key`, likewise. Whoever chooses it learns nothing by that, so it needs no approval of its own.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub second_mask: Option<String>,
+    /// In place of `directory` and `records`, if they have come in pieces.
+    #[serde(skip)]
+    pub in_parts: BTreeMap<SharedFile, Text>,
 }
 
 impl Update {
@@ -78,6 +83,39 @@ impl Update {
             *update.file_mut(file) = Some(text);
         }
         update
+    }
+
+    /// It reads any parts that are on disk.
+    pub fn with_parts(
+        mut self,
+        files: impl IntoIterator<Item = (SharedFile, Vec<Part>)>,
+    ) -> std::io::Result<Self> {
+        for (file, parts) in files {
+            let text = Text::join(parts)?;
+            match file {
+                SharedFile::Directory | SharedFile::Records => _ = self.in_parts.insert(file, text),
+                SharedFile::Map | SharedFile::Ca => *self.file_mut(file) = Some(text.load()?),
+            }
+        }
+        Ok(self)
+    }
+
+    pub(super) fn text(&self, file: SharedFile) -> Option<Text> {
+        self.in_parts.get(&file).cloned().or_else(|| self.file(file).clone().map(Into::into))
+    }
+
+    pub(super) fn digest(&self, file: SharedFile) -> Option<String> {
+        let of_parts = self.in_parts.get(&file).map(|text| text.sha256.clone());
+        of_parts.or_else(|| self.file(file).as_deref().map(sha256_hex))
+    }
+
+    fn file(&self, file: SharedFile) -> &Option<String> {
+        match file {
+            SharedFile::Map => &self.map,
+            SharedFile::Directory => &self.directory,
+            SharedFile::Ca => &self.ca,
+            SharedFile::Records => &self.records,
+        }
     }
 
     pub fn file_mut(&mut self, file: SharedFile) -> &mut Option<String> {
@@ -99,9 +137,9 @@ impl Update {
 
     /// Whether each shared file that it holds is the edition's.
     pub(super) fn fits(&self, edition: &Edition) -> bool {
-        let texts = [&self.map, &self.directory, &self.ca, &self.records];
-        let mut files = SharedFile::ALL.into_iter().zip(texts);
-        files.all(|(file, text)| text.as_ref().is_none_or(|text| edition.has(file, text)))
+        SharedFile::ALL
+            .into_iter()
+            .all(|file| self.digest(file).is_none_or(|own| own == edition.digest(file)))
     }
 
     pub(super) fn has_own_files(&self) -> bool {

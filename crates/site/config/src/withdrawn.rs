@@ -58,7 +58,8 @@ impl Marks {
         self.0.keys().filter(|name| self.exceeds(other, name))
     }
 
-    pub(super) fn of(&self, name: &str) -> Self {
+    /// Those on this name alone.
+    pub fn of(&self, name: &str) -> Self {
         Self(self.0.get(name).map(|marks| (name.into(), marks.clone())).into_iter().collect())
     }
 

@@ -18,7 +18,7 @@ use keybraid_core::MachineId;
 use keybraid_tls::Identity;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep_until, timeout};
 
 use crate::current::Current;
@@ -26,10 +26,11 @@ use crate::engine::EngineHandle;
 use crate::fragments::Fragments;
 use crate::framing::CATCH_UP_PROTOCOL;
 use crate::logging::explain;
+use crate::memory::spawn_blocking;
 use crate::peers::{
     STALL_LIMIT, Stream, Substream, dial_for, receive, receive_rest, send, send_rest, within,
 };
-use crate::reconfigure::Reconfigurer;
+use crate::reconfigure::{Reconfigurer, lacks_files};
 
 const MAX_EXCHANGES: usize = 32;
 const MAX_WORD_BYTES: u32 = 4 << 20;
@@ -47,10 +48,6 @@ pub struct CatchUp {
     engine: EngineHandle,
     gate: watch::Sender<Gate>,
     fragments: Arc<Fragments>,
-}
-
-fn lacks_files(config: &Loaded) -> bool {
-    config.editions.later().next().is_some() || config.check_whole().is_err()
 }
 
 trait Bytes: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -260,12 +257,13 @@ impl CatchUp {
                 Step::Ask(asked) => {
                     let piece = self.ask(*peer, stream, &asked).await?;
                     transfer.got(&mut self.reconfigurer.pieces(), &asked, piece);
+                    self.reconfigurer.spool_pieces().await;
                 }
                 Step::Offer(offer) => {
                     let (turn, config) = (PARSERS.acquire().await?, self.current());
                     let update =
                         spawn_blocking(move || (offer.into_update(&config.editions), drop(turn))).await?.0?;
-                    // It would read the whole directory again, for deltas that have come another way.
+                    // Nothing is news, so no turn at the files need be waited for.
                     if update.editions.is_empty() && !lacks_files(&self.current()) {
                         continue;
                     }

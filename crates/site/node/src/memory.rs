@@ -2,6 +2,8 @@
 
 use anyhow::{Context, Result};
 use rlimit::Resource;
+use tikv_jemalloc_ctl::{Access, Name};
+use tokio::task::JoinHandle;
 
 /// For any program that holds key for long.
 pub fn protect() -> Result<()> {
@@ -17,6 +19,18 @@ pub fn protect() -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// For work on editions. What one thread's arena has had stays there, so a large directory that each new thread read
+/// afresh would take its memory again. These all use the arena in which the first was read.
+pub(crate) fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    tokio::task::spawn_blocking(|| {
+        // SAFETY: jemalloc's manual gives this setting the type `unsigned`.
+        #[expect(unsafe_code, reason = "the crate has no safe wrapper for this setting")]
+        let arena = unsafe { Name::<u32>::new(b"thread.arena\0") };
+        arena.and_then(|it| it.write(0)).expect("the first arena is always there");
+        work()
+    })
 }
 
 /// Each page is locked as it is first used. The allocator can then give none back: journal/decisions/keys-in-an-hsm.md.

@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use keybraid_config::spread::Pieces;
 use keybraid_config::{
-    Delta, Edition, Folder, Head, Loaded, PieceText, Refused, Revision, SharedFile, Update, amended, change,
-    erase_masks_before, expecting, revoked_by, save_editions, setting_aside,
+    Delta, Edition, Folder, Head, Loaded, PieceText, Refused, Revision, SharedFile, Spool, Update, amended,
+    change, erase_masks_before, expecting, revoked_by, save_editions, setting_aside,
 };
 use keybraid_https::Server;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
-use tokio::task::{JoinError, spawn_blocking};
+use tokio::task::JoinError;
 
 use crate::change_trail::ChangeTrail;
 use crate::current::Current;
 use crate::engine::EngineHandle;
 use crate::logging::Throttle;
+use crate::memory::spawn_blocking;
 use crate::peers::STALL_LIMIT;
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -44,6 +45,7 @@ pub struct Reconfigurer {
     /// An edition may be in memory alone.
     unsaved: Notify,
     pieces: std::sync::Mutex<Pieces>,
+    spool: Spool,
     trail: mpsc::UnboundedSender<Entry>,
     log: Throttle,
 }
@@ -52,9 +54,19 @@ impl Reconfigurer {
     pub fn new(config: Current, engine: EngineHandle, server: Server, trail: ChangeTrail) -> Arc<Self> {
         let (entries, unentered) = mpsc::unbounded_channel();
         tokio::spawn(enter(trail, unentered));
-        let (memory, files, unsaved, pieces, log) = Default::default();
-        let this =
-            Arc::new(Self { config, engine, server, memory, files, unsaved, pieces, trail: entries, log });
+        let (memory, files, unsaved, pieces, spool, log) = Default::default();
+        let this = Arc::new(Self {
+            config,
+            engine,
+            server,
+            memory,
+            files,
+            unsaved,
+            pieces,
+            spool,
+            trail: entries,
+            log,
+        });
         tokio::spawn(this.clone().keep_saved());
         tokio::spawn(this.clone().keep_erasing_masks());
         this
@@ -77,7 +89,7 @@ impl Reconfigurer {
         };
         apply.await.inspect_err(|refused| match refused {
             // Another node offers the edition first, and the files when it is asked for them.
-            Refused::Lacks(_) if from.starts_with("node ") => {}
+            Refused::Lacks(_) if is_from_a_node(&from) => {}
             _ => self.log.warn(format!("refused a change from {from}: {refused}")),
         })
     }
@@ -159,6 +171,13 @@ impl Reconfigurer {
         from: String,
     ) -> Result<Revision, Refused> {
         let old = self.current();
+        // It would read the whole directory again, for what has come another way meanwhile.
+        if is_from_a_node(&from)
+            && !lacks_files(&old)
+            && !update.editions.iter().any(|it| old.editions.is_news(it))
+        {
+            return Ok(old.revision.clone());
+        }
         let (old, (new, answer)) = spawn_blocking(move || {
             let changed = change(&old, update);
             (old, changed)
@@ -263,6 +282,22 @@ impl Reconfigurer {
         self.pieces.lock().expect("no holder panics")
     }
 
+    /// Moves the pieces of large files to the disk. They stay in memory if that cannot take them, as in a read-only folder.
+    pub async fn spool_pieces(self: &Arc<Self>) {
+        let (this, config) = (self.clone(), self.current());
+        let held = self.pieces().to_spool(&config.editions);
+        if !held.is_empty() {
+            let spool = move || {
+                held.into_iter().try_for_each(|(name, text)| {
+                    this.spool
+                        .put(&config.folder.join(""), &text)
+                        .map(|part| this.pieces().spooled(name, part))
+                })
+            };
+            let _ = tokio::time::timeout(STALL_LIMIT, spawn_blocking(spool)).await;
+        }
+    }
+
     pub async fn own_piece(&self, name: String) -> Option<PieceText> {
         let config = self.current();
         spawn_blocking(move || config.piece(&name)).await.ok()?
@@ -286,6 +321,14 @@ impl Reconfigurer {
         };
         spawn_blocking(move || wanted.into_iter().filter_map(read).collect()).await.unwrap_or_default()
     }
+}
+
+pub fn lacks_files(config: &Loaded) -> bool {
+    config.editions.later().next().is_some() || config.check_whole().is_err()
+}
+
+fn is_from_a_node(from: &str) -> bool {
+    from.starts_with("node ")
 }
 
 /// In order. A data disk that hangs holds up only the answers.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use keybraid_config::admin_api::Upload;
-use keybraid_config::{Edition, Piece, PieceText, Refused, SharedFile, Update};
-use tokio::task::spawn_blocking;
+use keybraid_config::{Edition, Part, Piece, PieceText, Refused, SharedFile, Text};
 
+use crate::memory::spawn_blocking;
 use crate::reconfigure::Reconfigurer;
 
 /// Returns the piece to send next, unless the change is in force.
@@ -34,7 +34,8 @@ pub async fn upload(
                 Ok(parts) => parts,
                 Err(next) => return Ok(Some(next)),
             };
-            let edition = spawn_blocking(move || Edition::parse_under(Some(head), &parts.concat())).await?;
+            let edition =
+                spawn_blocking(move || Edition::parse_under(Some(head), &Text::join(parts)?.load()?)).await?;
             let edition = edition.map_err(Refused::Invalid)?;
             // Its revocations hold from here on.
             node.set_aside(edition.clone()).await?;
@@ -54,12 +55,9 @@ pub async fn upload(
                 Err(next) => return Ok(Some(next)),
             }
         }
-        let mut whole: Update = update.clone();
-        let join = move || {
-            texts.into_iter().for_each(|(file, parts)| *whole.file_mut(file) = Some(parts.concat()));
-            whole
-        };
-        match node.clone().apply(spawn_blocking(join).await?, from.clone()).await {
+        let own = update.clone();
+        let whole = spawn_blocking(move || own.with_parts(texts)).await?;
+        match node.clone().apply(whole.map_err(|cause| Refused::Disk(cause.into()))?, from.clone()).await {
             Err(Refused::Lacks(_)) if !is_last => files = SharedFile::ALL.into(),
             answer => return answer.map(|_| None),
         }
@@ -69,13 +67,14 @@ pub async fn upload(
 
 /// All these pieces, from the one that was `sent`, those before it and the node's own files. Or else the next to send.
 async fn gather(
-    node: &Reconfigurer,
+    node: &Arc<Reconfigurer>,
     pieces: &[Piece],
     sent: &Option<PieceText>,
-) -> Result<Vec<Arc<str>>, Piece> {
+) -> Result<Vec<Part>, Piece> {
     let mut found = sent.clone();
     loop {
         found.map(|found| node.pieces().add(found, pieces.iter()));
+        node.spool_pieces().await;
         let collected = node.pieces().collect(pieces);
         let Err(next) = collected else { return collected };
         found = Some(node.own_piece(next.sha256.clone()).await.filter(|own| own.is(&next)).ok_or(next)?);

@@ -1,6 +1,7 @@
 //! Makes changes to applications, many as one edition. In a large directory that is a delta.
 
 mod errands;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read};
@@ -18,6 +19,7 @@ use super::change::{self, Change};
 use super::publish::{Publication, begin_delta, report, send_deltas};
 use crate::commands::{certificates, moves, pull};
 use errands::{Errands, Turn};
+use waiting::Waiting;
 
 /// Keeps a delta well within one message between nodes.
 const MAX_LINES: usize = 1000;
@@ -68,6 +70,9 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
         _ => Box::new(std::fs::File::open(file).with_context(|| format!("cannot read {}", file.display()))?),
     };
     let (sender, mut changes) = mpsc::channel(MAX_LINES);
+    let (layout, is_stream) = (Layout::new(dir)?, !file.is_file());
+    let waiting = Waiting::new(layout.clone());
+    let (read, may_go_ahead) = (waiting.clone(), is_stream && !manner.offline);
     let reader = std::thread::spawn(move || {
         let mut input = BufReader::new(input);
         let lines = (1..).map_while(|number| {
@@ -83,10 +88,14 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
                     .map(|change| (Some(number), change)),
             )
         };
-        lines.filter_map(numbered).all(|change| sender.blocking_send(change).is_ok())
+        lines.filter_map(numbered).all(|mut line| {
+            line.iter_mut().for_each(|(_, change)| read.push(change, may_go_ahead));
+            // Nothing after a mistake may go ahead.
+            let is_sound = line.is_ok();
+            sender.blocking_send(line).is_ok() && is_sound
+        })
     });
-    let (layout, mut errands) = (Layout::new(dir)?, Errands::default());
-    let (is_stream, mut made, mut is_done) = (!file.is_file(), None, true);
+    let (mut errands, mut made, mut is_done) = (Errands::default(), None, true);
     let mut has_moves = false;
     let make_all = async {
         loop {
@@ -106,7 +115,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
             is_done &= errands
                 .beside(&layout, async |turn| {
                     let names = turn.names();
-                    make_in(Some(turn), names, batch, dir, manner).await
+                    make_in(Some(turn), names, (batch, &waiting), dir, manner).await
                 })
                 .await?;
             made = last.or(made);
@@ -118,7 +127,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
     let outcome = make_all.await;
     let moved = match errands.give_up() {
         unfinished if unfinished.is_empty() => Ok(true),
-        unfinished => make_in(None, unfinished, Vec::new(), dir, manner).await,
+        unfinished => make_in(None, unfinished, (Vec::new(), &waiting), dir, manner).await,
     };
     is_done &= outcome.and(moved).map_err(|cause| match made {
         Some(last) => cause.context(format!("the changes up to line {last} are made")).context(Begun),
@@ -132,15 +141,18 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
 }
 
 /// All or none of them. Returns whether they are whole, and in force everywhere.
-pub async fn make(changes: Vec<(Option<usize>, Change)>, dir: &Path, manner: Manner) -> Result<bool> {
-    make_in(None, Vec::new(), changes, dir, manner).await
+pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner: Manner) -> Result<bool> {
+    let waiting = Waiting::new(Layout::new(dir)?);
+    let may_go_ahead = !manner.offline && changes.len() == 1;
+    changes.iter_mut().for_each(|(_, change)| waiting.push(change, may_go_ahead));
+    make_in(None, Vec::new(), (changes, &waiting), dir, manner).await
 }
 
 /// It also sees to the moves of `names`. In a batch each change has its line, and deltas are sent to every machine only at the end.
 async fn make_in(
     turn: Option<&mut Turn>,
     mut names: Vec<String>,
-    mut changes: Vec<(Option<usize>, Change)>,
+    (mut changes, waiting): (Vec<(Option<usize>, Change)>, &Waiting),
     dir: &Path,
     manner: Manner,
 ) -> Result<bool> {
@@ -165,6 +177,8 @@ async fn make_in(
     }
     deployment = deployment.suited_to(&survey)?;
     deployment.take_revocations(&survey)?;
+    let gone_ahead = waiting.begin(changes.len(), !deployment.saves_deltas() && !goes_ahead);
+    deployment.take_sent_ahead()?;
     let needs_approval = !deployment.saves_deltas() && deployment.needs_approval()?;
     let mut revoked = BTreeSet::new();
     let is_alone = goes_ahead || is_revocation && needs_approval;
@@ -201,7 +215,8 @@ async fn make_in(
             line.into_iter().fold(cause, |cause, line| cause.context(format!("line {line}")))
         })?;
     }
-    deployment.revoke_unknown_holders(&revoked, &survey)?;
+    let gone_ahead = gone_ahead.into_iter().map(|mut name| (deployment.respell(&mut name), name).1).collect();
+    deployment.revoke_unknown_holders(&(&revoked - &gone_ahead), &survey)?;
     if is_alone {
         let outcomes = deployment.revoke_alone(&revoked, &survey).await?;
         let is_sent = report(&outcomes, "Those pass it on. If there are none, revoke it again.");

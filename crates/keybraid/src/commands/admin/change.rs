@@ -207,6 +207,7 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
     if !matches!(change, Change::Sync) {
         deployment.take_revocations(&survey)?;
     }
+    deployment.take_sent_ahead()?;
     if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
         let publication = Publication::begin(&deployment, manner);
         args.edit(&mut deployment)?;

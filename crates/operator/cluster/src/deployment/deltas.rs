@@ -17,6 +17,7 @@ use super::Deployment;
 use crate::entry::{Entry, amendments, amendments_of};
 use crate::lookup::Lookup;
 use crate::transaction::{self, Transaction};
+use crate::urgent::Urgent;
 use crate::{Layout, Operator, Survey, differences, files};
 
 /// Past this, the next edition is a whole one. It bounds what nodes hold, and what each command reads.
@@ -39,8 +40,9 @@ impl Deployment {
         });
         let Some(last) = last else { return Self::read_for(layout, lock, is_urgent) };
 
-        let (names, mut entries) =
-            (BTreeSet::from_iter(names.iter().map(|name| normal_name(name))), BTreeMap::new());
+        let sent_ahead = Urgent::beyond(&layout, &last)?.unwrap_or_default().applications;
+        let names = BTreeSet::from_iter(names.iter().chain(sent_ahead.keys()).map(|name| normal_name(name)));
+        let mut entries = BTreeMap::new();
         for name in &names {
             entries.extend(lookup.find(name)?.into_iter().map(|entry| (entry.0.name.clone(), entry)));
         }
@@ -89,6 +91,24 @@ impl Deployment {
         } else {
             Ok(self)
         }
+    }
+
+    /// Takes in what has been [sent ahead](crate::revoke_ahead), of the applications for which it is open.
+    pub fn take_sent_ahead(&mut self) -> Result<()> {
+        let Some(last) = self.edition().cloned() else { return Ok(()) };
+        let Some(sent) = Urgent::beyond(&self.layout, &last)? else { return Ok(()) };
+        let marks = &mut self.map.withdrawn.applications;
+        for name in sent.applications.keys() {
+            let Some(&place) = self.application_places.get(name) else { continue };
+            marks.add(&sent.withdrawn.applications.of(name));
+            let (app, times) =
+                (&mut self.applications[place], last.revocations.unmarked(name) + marks.count(name));
+            if app.times_revoked() < times {
+                (app.revoked, app.revoked_before) = (true, times - 1);
+                self.inventory.left_out.remove(name);
+            }
+        }
+        Ok(())
     }
 
     /// Whether it has only some of the applications.

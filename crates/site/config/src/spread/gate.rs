@@ -17,6 +17,7 @@ use super::hearsay::Hearsay;
 use crate::edition::Edition;
 use crate::editions::{Editions, MAX_EDITIONS};
 use crate::head::Head;
+use crate::vouched::Vouched;
 
 /// A starting machine gives its contacts this long to answer, or to start.
 pub(super) const START_LIMIT: Duration = Duration::from_secs(1);
@@ -91,7 +92,9 @@ impl Gate {
         };
         Word {
             holds: editions().filter_map(|edition| ArrayString::from(edition.id()).ok()).collect(),
+            // One of revocations alone may give way to an edition that does not name it, so nobody may await it.
             heads: editions()
+                .filter(|edition| !edition.only_revokes_applications())
                 .flat_map(heads)
                 .flatten()
                 .chain(held.awaited.clone())

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::relay::Batch;
 use super::*;
-use crate::{Delta, Edition, Editions, PIECE_BYTES, Piece, PieceText, Revocations, SharedFile};
+use crate::{Delta, Edition, Editions, PIECE_BYTES, Part, Piece, PieceText, Revocations, SharedFile};
 
 const FAULTS_LAST: Duration = Duration::from_secs(400);
 const SETTLES_IN: Duration = Duration::from_secs(900);
@@ -355,7 +355,10 @@ impl World {
                 let has = |later: &&Edition| {
                     let signed =
                         HISTORY[later.number() as usize - 1].1.iter().map(|piece| piece.text.as_ptr());
-                    signed.eq(files.iter().flat_map(|(_, parts)| parts).map(|part| part.as_ptr()))
+                    signed.eq(files.iter().flat_map(|(_, parts)| parts).map(|part| match part {
+                        Part::Held(text) => text.as_ptr(),
+                        _ => unreachable!("nothing spools them here"),
+                    }))
                 };
                 let next = held.later().find(has).cloned();
                 next.into_iter().for_each(|next| held.put_in_force(next));

@@ -10,15 +10,16 @@ use crate::delta::Delta;
 use crate::edition::{Edition, SharedFile};
 use crate::editions::Editions;
 use crate::head::Head;
-use crate::piece::{Piece, PieceText, WHOLE_BYTES};
+use crate::parts::{Part, Text};
+use crate::piece::{PIECE_BYTES, Piece, PieceText, WHOLE_BYTES};
 use crate::update::Update;
 
-type Parts = Vec<Arc<str>>;
+type Parts = Vec<Part>;
 
 /// Those that have come, from whichever machine and on whichever connection. An operator has signed each one's digest.
 #[derive(Default)]
 pub struct Pieces {
-    texts: HashMap<String, Arc<str>>,
+    texts: HashMap<String, Part>,
     /// How often each has been asked for, so that two transfers fetch different ones.
     asked: HashMap<String, u32>,
 }
@@ -43,8 +44,25 @@ impl Pieces {
     /// False, and nothing is kept, unless it is one of those `wanted`.
     pub fn add<'a>(&mut self, piece: PieceText, mut wanted: impl Iterator<Item = &'a Piece>) -> bool {
         let is_wanted = wanted.any(|wanted| piece.is(wanted));
-        self.texts.extend(is_wanted.then_some((piece.sha256, piece.text)));
+        self.texts.extend(is_wanted.then_some((piece.sha256, Part::Held(piece.text))));
         is_wanted
+    }
+
+    /// Those of large files that are still in memory. An edition's own stay there, since what it revokes waits for no disk.
+    pub fn to_spool(&self, held: &Editions) -> Vec<(String, Arc<str>)> {
+        let is_editions =
+            |name: &str| held.awaited.iter().flat_map(|head| &head.pieces).any(|it| it.sha256 == name);
+        let large = self.texts.iter().filter_map(|(name, part)| match part {
+            Part::Held(text) if text.len() > PIECE_BYTES / 2 && !is_editions(name) => {
+                Some((name.clone(), text.clone()))
+            }
+            _ => None,
+        });
+        large.collect()
+    }
+
+    pub fn spooled(&mut self, name: String, part: Part) {
+        self.texts.entry(name).and_modify(|held| *held = part);
     }
 
     /// Drops all but those of editions that are still awaited.
@@ -76,7 +94,7 @@ impl Offer {
     pub fn into_update(self, held: &Editions) -> Result<Update> {
         let mut editions = self.editions.into_iter().map(Coming::join).collect::<Result<Vec<_>>>()?;
         editions.retain(|edition| held.is_news(edition));
-        Ok(Update::shared(editions, self.files.into_iter().map(|(file, parts)| (file, parts.concat()))))
+        Ok(Update::shared(editions, []).with_parts(self.files)?)
     }
 }
 
@@ -115,7 +133,7 @@ impl Coming {
         let base = match self.base {
             Base::Held(own) => own,
             Base::InPieces(head, parts) => {
-                Edition::parse_under(Some(head), &parts.unwrap_or_default().concat())?
+                Edition::parse_under(Some(head), &Text::join(parts.unwrap_or_default())?.load()?)?
             }
             Base::Unproven => {
                 let whole = Edition::parse(text)?;

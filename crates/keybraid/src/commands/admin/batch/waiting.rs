@@ -1,0 +1,89 @@
+//! The changes that have been asked for and not yet begun. A revocation among them that waits too long is sent ahead.
+
+use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
+
+use keybraid_cluster::{Layout, revoke_ahead};
+use keybraid_model::normal_name;
+use tokio::runtime::Handle;
+
+use super::Change;
+
+/// Longer than a delta takes, and short enough that a revocation still holds within a second.
+const LONGEST_WAIT: Duration = Duration::from_millis(400);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+struct Asked {
+    at: Instant,
+    names: Vec<String>,
+    /// It revokes its one name, and may go ahead.
+    is_urgent: bool,
+    has_gone_ahead: bool,
+}
+
+pub struct Waiting {
+    layout: Layout,
+    changes: Mutex<VecDeque<Asked>>,
+    runtime: Handle,
+}
+
+impl Waiting {
+    pub fn new(layout: Layout) -> Arc<Self> {
+        let this = Arc::new(Self { layout, changes: Mutex::default(), runtime: Handle::current() });
+        let watched = Arc::downgrade(&this);
+        // The command's own thread blocks on the directory.
+        std::thread::spawn(move || {
+            std::thread::sleep(LONGEST_WAIT);
+            while let Some(this) = Weak::upgrade(&watched) {
+                this.send_ahead(&mut this.changes(), |asked| asked.at.elapsed() >= LONGEST_WAIT);
+                drop(this);
+                std::thread::sleep(LOOK_EVERY);
+            }
+        });
+        this
+    }
+
+    pub fn push(&self, change: &mut Change, may_go_ahead: bool) {
+        let is_urgent = may_go_ahead && matches!(change, Change::Revoke { .. });
+        let (at, names) = (Instant::now(), change.names().unwrap_or_default());
+        self.changes().push_back(Asked { at, names, is_urgent, has_gone_ahead: false });
+    }
+
+    /// The first `count` are about to be made. Returns the names of those that have gone ahead.
+    pub fn begin(&self, count: usize, is_slow: bool) -> BTreeSet<String> {
+        let mut changes = self.changes();
+        if is_slow {
+            self.send_ahead(&mut changes, |_| true);
+        }
+        changes.drain(..count).filter(|it| it.has_gone_ahead).flat_map(|it| it.names).collect()
+    }
+
+    /// None overtakes another change that names its application.
+    fn send_ahead(&self, changes: &mut VecDeque<Asked>, is_due: impl Fn(&Asked) -> bool) {
+        let (mut named, mut due) = (HashSet::new(), Vec::new());
+        for asked in changes {
+            let is_first = asked.names.iter().filter(|name| !named.insert(normal_name(name))).count() == 0;
+            if is_first && asked.is_urgent && !asked.has_gone_ahead && is_due(asked) {
+                due.push(asked);
+            }
+        }
+        let names = Vec::from_iter(due.iter().flat_map(|asked| asked.names.clone()));
+        // It is tried again, since another command may be half way through its files.
+        let failed = |cause: &_| tracing::debug!("cannot send a revocation ahead: {cause:#}");
+        if !names.is_empty()
+            && let Ok(Some(saved)) = revoke_ahead(&self.layout, &names).inspect_err(failed)
+        {
+            due.into_iter().for_each(|asked| asked.has_gone_ahead = saved.names.contains(&asked.names[0]));
+            let count = saved.names.len();
+            self.runtime.spawn(async move {
+                let holders = saved.send().await;
+                println!("Revoked {count} ahead of a slow change, and spreading from {holders} machines.");
+            });
+        }
+    }
+
+    fn changes(&self) -> MutexGuard<'_, VecDeque<Asked>> {
+        self.changes.lock().expect("no holder panics")
+    }
+}

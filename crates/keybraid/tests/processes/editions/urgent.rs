@@ -1,0 +1,69 @@
+//! A revocation does not wait for a whole edition (P195). Here the test holds the directory's lock, as making one does.
+
+use std::fs::File;
+use std::io::Write;
+use std::process::{Child, Command, Stdio};
+
+use super::deltas::large;
+use super::*;
+
+fn lock(net: &Running) -> File {
+    let file = File::open(net.dir().join("edit.lock")).unwrap();
+    file.lock().map(|()| file).unwrap()
+}
+
+fn begin(net: &Running, words: &[&str]) -> Child {
+    let mut command = Command::new(KEYBRAID);
+    command.arg("admin").args(words).arg("--dir").arg(net.dir()).stdin(Stdio::piped()).spawn().unwrap()
+}
+
+/// Returns once the nodes have nothing but the directory's last edition.
+async fn until_taken_in(net: &Running) {
+    let id = last_edition(net.dir()).0.id().to_owned();
+    for node in NODES {
+        until("it is taken in", async || net.report(node).await.revision.editions == [id.clone()]).await;
+        until("it awaits nothing", async || !net.has_alarm(node, AlarmKind::ConfigBehind).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_holds_at_once_and_is_taken_in_by_the_next_change_even_if_its_command_is_killed() {
+    let mut net = large().await;
+    for (times, next) in (1..).zip([None, Some("cap app1 1000"), Some("drain north"), Some("sync")]) {
+        let (carol, held) = (App::enrolled(net.dir(), "carol"), lock(&net));
+        until("she is let in", async || is_admitted(&carol).await).await;
+        let mut revoke = begin(&net, &["revoke", "carol"]);
+        until("she is shut out", async || !is_admitted(&carol).await).await;
+        assert!(!net.has_alarm("east", AlarmKind::ConfigConflict).await);
+        if let Some(next) = next {
+            revoke.kill().and_then(|()| revoke.wait()).unwrap();
+            drop(held);
+            run_in(net.dir(), &format!("admin {next}")).succeeds();
+        } else {
+            drop(held);
+            assert!(revoke.wait().unwrap().success());
+        }
+        assert_eq!(last_edition(net.dir()).0.revocations.applications["carol"], times, "{next:?}");
+        until_taken_in(&net).await;
+        run_in(net.dir(), "admin enrol carol --node east").succeeds();
+        net.kill("east").await;
+        net.revive("east");
+        Pair::enrolled(net.dir(), "alice", "carol").rekey().await;
+        assert!(!is_admitted(&carol).await);
+    }
+}
+
+#[tokio::test]
+async fn in_a_stream_a_revocation_overtakes_only_the_changes_to_others() {
+    let net = large().await;
+    let ([bob, carol], held) = (["bob", "carol"].map(|name| App::enrolled(net.dir(), name)), lock(&net));
+    let mut stream = begin(&net, &["batch", "-"]);
+    let lines = "cap bob 1000\nrevoke bob\nrevoke carol\nenrol carol --node east\n";
+    stream.stdin.take().unwrap().write_all(lines.as_bytes()).unwrap();
+    until("she is shut out", async || !is_admitted(&carol).await).await;
+    assert!(is_admitted(&bob).await);
+    drop(held);
+    assert!(stream.wait().unwrap().success() && !is_admitted(&bob).await);
+    until_taken_in(&net).await;
+    Pair::enrolled(net.dir(), "alice", "carol").rekey().await;
+}
