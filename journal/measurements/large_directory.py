@@ -113,6 +113,7 @@ def revoke_during(net: Net, *words: str) -> None:
         time.sleep(max(0, asked + 1 - now()))
     report(f"a whole edition: {now() - began:.1f} s, with {cpu_s(net) - before:.1f} s of a node's CPU;", memory(net))
     report(f"{len(waits)} revocations in it held after a median of {statistics.median(waits):.2f} s, and at most {max(waits):.2f} s")
+    print("each:", *(f"{wait:.2f}" for wait in waits))
     report("the commands ended with", dict(Counter(command.wait() for command in commands)), memory(net))
 
 
