@@ -53,7 +53,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K654](K654.md): saved firewall rules bring an old table back, and neither the guard nor the agent replaces it
 - [K664](K664.md): one ID, with its bytes, goes to two pairs through one gateway
 - [K677](K677.md) (**limit**): a gateway takes a key that its peer sends again after two hours for a new one
-- [K726](K726.md) (**limit**): while a slave's node is silent, the keys that it last gave out stay on the master's disk
+- [K726](K726.md) (**limit**): the keys that a slave's node last gave out stay on disk while it is silent, and until they expire if it crashed
 - [K733](K733.md): two nodes get the same `mask.key`
 - [K734](K734.md): a key that crossed a gateway stays on both of our disks, if its master sent an `Idempotency-Key`
 - [K740](K740.md): an IPsec session from before the agent carried the tunnel's traffic, with no PPK
@@ -97,6 +97,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K1720](K1720.md): one slave's late closes bring `quota` to its master's other pairs (K1481's remainder)
 - [K1741](K1741.md): three new links give an ID to a second pair
 - [K1744](K1744.md): the subnets that `tunnel --check` prints let traffic leave in clear
+- [K2120](K2120.md) (**open**): root can give a tunnel another key or session, which passes traffic until an agent looks
+- [K2140](K2140.md): keepers that come together again give an ID to a second pair
+- [K2141](K2141.md): a moved slave's new home keeps a finished key that a silent holder knew of
+- [K2143](K2143.md): a retired gateway's IDs go to other pairs
 
 ## Saved data is lost
 
@@ -262,7 +266,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
 - [L1081](L1081.md): a restart forgets which audit entries have no copy
 - [L1100](L1100.md): a later wrap takes an unmarked key from its SKIP slave
-- [L1200](L1200.md) (**limit**): a slave that drops a reply, and collects newer keys for a minute before it retries, loses that key
+- [L1200](L1200.md) (**limit**): a slave that drops a reply, and collects newer keys for a minute or up to a quota before it retries, loses that key
 - [L1214](L1214.md): a busy node never copies its backlog of trail entries
 - [L1260](L1260.md): a disk that is lost in a blackout takes its last audit entries with it
 - [L1261](L1261.md): one change names only its first 10,000 enrolments
@@ -280,6 +284,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1703](L1703.md): after a restore of every node, a copy that was stopped before `finalise` never offered its keys
 - [L1747](L1747.md): a link loses its reserve, uncounted, when its witnesses come back
 - [L1800](L1800.md): a standby lacks the audit entries of a commit that outlasts its session
+- [L2000](L2000.md): a node that is between two recorders gives slaves keys with one copy of their audit entries
+- [L2001](L2001.md): after a restart, a busy pair loses a key that its slave has only just read or asked for again
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -388,7 +394,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1484](A1484.md): a bundle that is one change behind undoes `revoke-cert`, once all nodes restart
 - [A1580](A1580.md): a `pkcs11:` URI was read as a path, and printed with its PIN
 - [A1746](A1746.md): a stopped gateway retires with voids owed, after a `restrict`
-- [A1960](A1960.md) (**open**): a machine whose key's token is away hears of no revocation, and serves revoked applications over open connections
+- [A1960](A1960.md): a machine whose key's token is away heard of no revocation, and served revoked applications over open connections
 
 ## Wrong answers
 
@@ -589,7 +595,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1210](W1210.md): `report` counts keys for calls that a gateway refused
 - [W1212](W1212.md): `report` counts a retry again after a restart or a move
 - [W1215](W1215.md): an export that resumes in a new file is called a forgery
-- [W1262](W1262.md): a clock that is put right after a machine's first start counts as time down
+- [W1262](W1262.md) (**limit**): a clock that is put forward as its machine reboots counts as time down
 - [W1263](W1263.md): an old disk goes unnoticed if its partner never saw the entries that it lacks
 - [W1264](W1264.md): `report` can miscount keys at a takeover, a move or a gateway's refusal
 - [W1292](W1292.md): the warning of voids outlives a retired gateway that saw them through
@@ -605,6 +611,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1721](W1721.md): after a takeover, `audit verify` can say that an ID went to two pairs when only one got it
 - [W1940](W1940.md): a site that keeps pausing has a green headline, and its takeover no reason
 - [W1941](W1941.md): in a shortage the dashboard lists equal links, and not the one to upgrade
+- [W2020](W2020.md): a restart that waits for its recorder says that too few witnesses answer
+- [W2080](W2080.md) (**limit**): a key that waits across its master's move and a restart can be marked as single-path although it took two
 
 ## Replies that are lost
 
@@ -807,7 +815,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1743](S1743.md) (**open**): a restart stops every peer's keys while a gateway's neighbour is dead
 - [S1745](S1745.md): for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
 - [S1820](S1820.md): after an evacuation with a backlog, a site's machines took over from each other without end
-- [S1980](S1980.md) (**open**): one peer can take all of a proxy's connections
+- [S1980](S1980.md): one peer can take all of a proxy's connections
 
 ## Not served in 200 ms, or not refused at once
 
@@ -867,8 +875,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P111](P111.md): a survivor lost a tie to its dead heir's ballot
 - [P140](P140.md) (**open**): lost shielded keys go back slowly over a thin, dry link
 - [P193](P193.md): retiring one link suspends guarantees that would have survived its cut
-- [P194](P194.md) (**open**): a whole edition of a million applications takes 1 GB at each node
-- [P195](P195.md) (**open**): with a million applications, a revocation can take 20 s
+- [P194](P194.md): a whole edition of a million applications took 1 GB at each node
+- [P195](P195.md): with a million applications, a revocation could take 20 s
 - [P196](P196.md): guaranteed keys are refused in a cut that follows another link's repair
 - [P210](P210.md): greedy pairs took a modest far pair's keys
 - [P212](P212.md) (**open**): in a shortage on bursty links, modest pairs lose up to 7%
@@ -918,7 +926,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1265](P1265.md) (**open**): a restarted node's first turn can make a refusal late
 - [P1295](P1295.md): a void for a restricted pair is refused for good, and its key lives on
 - [P1330](P1330.md): a pause is taken for a flood of handshakes
-- [P1331](P1331.md) (**open**): a site with a far recorder refuses each new token once
+- [P1331](P1331.md) (**open**): a site with a far recorder refuses each new token for a key within the site once
 - [P1340](P1340.md): an acknowledgement for a moved pair is repeated for hours
 - [P1341](P1341.md): a gateway with an empty book refuses a restricted pair's void for good
 - [P1400](P1400.md): a planned hand-over stopped pairs within a site that use tokens
@@ -953,3 +961,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T1354](T1354.md): the search gives a recovered slave too little reading to move on from a key
 - [T1355](T1355.md): the search holds a site to a raise of the lifetime that it never ran with
 - [T1494](T1494.md): on a busy host, a drill's proxy runs out of open files
+- [T2142](T2142.md): the judge took a destination for a holder of the master's token
