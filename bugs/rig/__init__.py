@@ -10,6 +10,7 @@ lines         slow, long or cut lines between machines
 operators     several operators, their approvals and their ways to the nodes
 devices       mock link devices
 certificates  outside CAs
+hsm           a PKCS#11 token
 gateways      two networks, joined
 tunnels       two sites, with their agents and devices
 haproxy       the HAProxy recipe

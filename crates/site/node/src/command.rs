@@ -1,5 +1,6 @@
 //! The command line that `keybraidd` and `keybraid node` share.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -83,9 +84,7 @@ impl Process {
         }
         // Every application holds a connection, and the usual soft limit is only 1,024 files.
         let raised = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files");
-        let outcome = raised.and_then(|_| command());
-        keybraid_tls::end_token_calls();
-        outcome.unwrap_or_else(|error| {
+        let code = raised.and_then(|_| command()).unwrap_or_else(|error| {
             match self.log_format {
                 LogFormat::Json if self.log != LevelFilter::OFF => tracing::error!("{error:#}"),
                 _ => {
@@ -94,8 +93,20 @@ impl Process {
                 }
             }
             if error.is::<DiskFailure>() { ExitCode::FAILURE } else { ExitCode::from(COULD_NOT_RUN) }
-        })
+        });
+        drop(flush_when_dropped);
+        // A call to a token may never return, so it cannot be waited for.
+        if keybraid_tls::has_loaded_a_module() {
+            exit_without_destructors(code);
+        }
+        code
     }
+}
+
+fn exit_without_destructors(code: ExitCode) -> ! {
+    let _ = std::io::stdout().flush();
+    let number = (0..=u8::MAX).find(|number| ExitCode::from(*number) == code);
+    signal_hook::low_level::exit(number.expect("a code is a byte").into())
 }
 
 /// Run one node, until SIGTERM or SIGINT. SIGHUP reads its configuration again

@@ -1,5 +1,6 @@
 // SoftHSM2, with what it lacks of a real HSM. Files in the folder $HSM give the orders:
 //   hang    no signature is made while it exists
+//   busy    likewise, but the thread stays inside SoftHSM2, and an exit takes its time. The file `inside` shows such a thread.
 //   locks   the token warns after two wrong PINs, and locks after three
 // Each wrong PIN adds a byte to the file `wrong`.
 #include <dlfcn.h>
@@ -11,7 +12,7 @@
 
 typedef unsigned long word;
 typedef word (*function)();
-enum { GET_TOKEN_INFO = 6, LOGIN = 18, SIGN = 43, FUNCTIONS = 68 };
+enum { GET_TOKEN_INFO = 6, GET_SESSION_INFO = 15, LOGIN = 18, SIGN = 43, FUNCTIONS = 68 };
 enum { PIN_INCORRECT = 0xa0, FINAL_TRY = 0x20000, LOCKED = 0x40000, FLAGS_AT = 96 };
 static struct list { unsigned char version[2]; function at[FUNCTIONS]; } *real, own;
 
@@ -20,6 +21,14 @@ static long size_of(const char *name) {
     struct stat file;
     snprintf(path, sizeof path, "%s/%s", getenv("HSM"), name);
     return stat(path, &file) ? -1 : file.st_size;
+}
+
+static void add_byte(const char *name) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%s", getenv("HSM"), name);
+    FILE *file = fopen(path, "a");
+    fputc('x', file);
+    fclose(file);
 }
 
 static word get_token_info(word slot, char *info) {
@@ -31,19 +40,20 @@ static word get_token_info(word slot, char *info) {
 
 static word log_in(word session, word user, char *pin, word length) {
     word outcome = real->at[LOGIN](session, user, pin, length);
-    if (outcome == PIN_INCORRECT) {
-        char path[4096];
-        snprintf(path, sizeof path, "%s/wrong", getenv("HSM"));
-        FILE *file = fopen(path, "a");
-        fputc('x', file);
-        fclose(file);
-    }
+    if (outcome == PIN_INCORRECT) add_byte("wrong");
     return outcome;
 }
 
 static word sign(word session, char *data, word length, char *signature, word *room) {
     while (size_of("hang") >= 0) usleep(10000);
+    if (size_of("busy") >= 0) add_byte("inside");
+    for (word info[8]; size_of("busy") >= 0; usleep(100)) real->at[GET_SESSION_INFO](session, info);
     return real->at[SIGN](session, data, length, signature, room);
+}
+
+// This runs after SoftHSM2's own destructors.
+__attribute__((destructor)) static void linger(void) {
+    if (size_of("busy") >= 0) usleep(300000);
 }
 
 word C_GetFunctionList(struct list **list) {

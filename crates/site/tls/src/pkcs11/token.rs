@@ -30,16 +30,10 @@ const REINITIALISE_AFTER: Duration = Duration::from_secs(1);
 /// By process, since a forked one may not use its parent's sessions.
 type Modules = Vec<((u32, PathBuf), Arc<Module>)>;
 static MODULES: Mutex<Modules> = Mutex::new(Vec::new());
-/// Shared by each call until its thread has ended, or is given up on.
-static CALLING: RwLock<()> = RwLock::new(());
 
-/// Call as the process ends. That runs a module's destructors, which would crash a thread that was still in it.
-/// It waits up to a second for the calls under way, and no other begins afterwards.
-pub fn end_token_calls() {
-    let began = Instant::now();
-    while CALLING.try_write().map(std::mem::forget).is_err() && began.elapsed() < Duration::from_secs(1) {
-        thread::sleep(Duration::from_millis(1));
-    }
+/// If so, an ordinary exit runs its destructors, which crash any thread that is still in it.
+pub fn has_loaded_a_module() -> bool {
+    !lock(&MODULES).is_empty()
 }
 
 pub(super) enum Fault {
@@ -94,7 +88,6 @@ pub(super) fn call<T: Send + 'static>(
     limit: Duration,
     work: impl Fn(&mut Session, &Uri) -> Result<T, Fault> + Send + 'static,
 ) -> Result<T, Error> {
-    let _calling = CALLING.read().expect("never poisoned");
     let module = Module::at(&uri.token.module);
     lock(&module.overdue).retain(|call| !call.is_finished());
     if lock(&module.overdue).len() >= MAX_OVERDUE {
