@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::Begun;
 use keybraid_config::{NetworkMap, NodeSettings};
+use keybraid_core::wire::AFTER_0_4;
 use keybraid_tls::{
     Credentials, KeyKind, Role, SigningRequest, is_uri, next_key_path, read_key, replace_file, successor,
     uri_in,
@@ -76,6 +77,10 @@ fn for_node(config: &Path, wanted: Option<&Path>, kind: KeyKind) -> Result<Strin
 
     let wanted =
         wanted.map(|it| uri_in(it).context("with --config, --key must be a pkcs11: URI")).transpose()?;
+    ensure!(
+        wanted.is_none() || map.formats.allows(AFTER_0_4),
+        "release 0.4.0 cannot use a key in a token, so run `keybraid admin finalise` first"
+    );
     let for_key = |key: &Path, uri| request(key, uri, kind, Role::Node, &settings.name, &hosts);
     if let Some(own) = uri_in(&settings.key) {
         ensure!(wanted.is_none_or(|it| it == own), "{} names another key, so change that", config.display());

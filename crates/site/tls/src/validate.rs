@@ -31,7 +31,7 @@ impl Trust {
     pub fn check_at(&self, holder: &Identity, unix_s: i64) -> Result<(), Error> {
         let refused = |why: &str| Error::invalid(format!("the certificate of {holder} {why}"));
         if holder.is_revoked(self.revoked()) {
-            return Err(refused("is revoked"));
+            return Err(refused("is revoked, or its key or its CA is"));
         }
         holder.certificate().check_dates(unix_s)?;
         holder.role.purposes().iter().try_for_each(|purpose| {

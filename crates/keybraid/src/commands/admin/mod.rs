@@ -168,7 +168,7 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
         Action::Certs { json } => return certificates::list(dir, json),
         Action::Backup { file } => {
             let count = backup::back_up(&Deployment::open(dir)?, &file)?;
-            println!("Saved {count} files in {}. It holds the CA's key, so keep it safe.", file.display());
+            println!("Saved {count} files in {}. It holds secrets, so keep it safe.", file.display());
         }
         Action::Restore { file } => {
             backup::restore(&file, dir)?;
