@@ -117,6 +117,11 @@ impl<'a> Site<'a> {
             .any(|it| it.served.is_lasting() || it.denied.is_lasting())
     }
 
+    /// Whether its slow calls, served or not, have mostly waited for another site's answer.
+    pub fn waits_for_others(&self, is_slave: bool) -> bool {
+        self.main_stages(&self.lost(is_slave)).iter().any(|it| matches!(it, Stage::Answer | Stage::Peer))
+    }
+
     /// Why it is slow now. Empty if it is not.
     pub fn diagnose(&self) -> Vec<Finding> {
         let mut lost = BTreeMap::new();

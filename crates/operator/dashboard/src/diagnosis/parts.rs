@@ -14,6 +14,7 @@ pub(crate) enum Duty {
     Active,
     Standby,
     Recorder,
+    Neighbour,
 }
 
 pub(crate) struct Part<'a> {
@@ -74,6 +75,13 @@ impl<'a> Site<'a> {
         parts
     }
 
+    /// What is slow at a machine whose answers its calls may wait for.
+    pub fn slow_neighbour(&self, machine: &str, timings: &Timings) -> Option<Finding> {
+        let parts = [(Cause::Cpu, &timings.wakes), (Cause::Disk, &timings.syncs)];
+        let (cause, times) = parts.into_iter().find(|(_, times)| times.is_lasting())?;
+        Some(Part { cause, machine, duty: Duty::Neighbour, from: None, times, timings }.finding(self.name))
+    }
+
     /// It is slow, and not only because a machine that times it runs late.
     pub fn is_at_fault(&self, part: &Part) -> bool {
         let runs_late = |machine| self.all.get(machine).is_some_and(|timings| timings.wakes.is_lasting());
@@ -96,6 +104,7 @@ impl Part<'_> {
             Duty::Active => format!("{}, the active machine of {site}", self.machine),
             Duty::Standby => format!("{}, the standby of {site}", self.machine),
             Duty::Recorder => format!("{}, the recorder of {site}", self.machine),
+            Duty::Neighbour => format!("{}, a neighbour that {site} waits for", self.machine),
         }
     }
 
@@ -117,6 +126,7 @@ impl Part<'_> {
                         Duty::Standby => format!(
                             "Replies wait for both disks. If {machine} is stopped, {site} goes on without cover."
                         ),
+                        Duty::Neighbour => "It stores each part of a key that it keeps or relays.".into(),
                         Duty::Active => "Every reply waits for it.".into(),
                     }
                 ),

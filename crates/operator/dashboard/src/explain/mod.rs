@@ -21,6 +21,8 @@ use crate::{Source, gather};
 
 /// Any machine can say where a pair lives, so a few are asked at once.
 const ASKED_AT_ONCE: usize = 8;
+/// Of the machines at scarce links, or of the pair's neighbours.
+const MAX_FURTHER: usize = 32;
 /// A machine's timings reach to within a second of now, and begin with the slot that holds the period's start.
 const SLACK_MS: u64 = 3000;
 
@@ -81,7 +83,8 @@ impl Explanation {
     }
 }
 
-/// Asks only the pair's two sites and their recorders, so it takes no longer in a large network.
+/// Asks the pair's two sites and their recorders, and others only if those point to them. So it takes no longer in a large
+/// network.
 pub async fn explain(source: &impl PairSource, pair: [Name; 2], period: Span) -> Result<Explanation> {
     let map = &source.map()?;
     let Whereabouts { pair, nodes, may_pair } = whereabouts(source, map, &pair).await?;
@@ -99,8 +102,10 @@ pub async fn explain(source: &impl PairSource, pair: [Name; 2], period: Span) ->
         join_all(machines.iter().map(async |id| (map.machine_name(*id), source.timings(*id, question).await)))
             .await
     };
-    let statuses = join_all(own.iter().map(async |id| (*id, source.status(*id).await.ok())));
-    let (mut answers, statuses) = join(ask(&own), statuses).await;
+    let statuses_of = async |machines: &[MachineId]| {
+        join_all(machines.iter().map(async |id| (*id, source.status(*id).await.ok()))).await
+    };
+    let (mut answers, mut statuses) = join(ask(&own), statuses_of(&own)).await;
     // One that has not answered would only hold up the rest again.
     let answering = Vec::from_iter(statuses.iter().filter(|(_, report)| report.is_some()).map(|(id, _)| *id));
     let backers = answers.iter().flat_map(|(_, timings)| timings).flat_map(|it| it.backed_by.keys());
@@ -122,7 +127,22 @@ pub async fn explain(source: &impl PairSource, pair: [Name; 2], period: Span) ->
     let sites = ends.map(|end| Site::new(&end.name, end.sides().map(|side| end.machine_name(side)), &all));
     history.episodes.retain(|it| [&it.master, &it.slave] == pair.each_ref());
 
-    let case = refusals::Case { map, pair: &pair, nodes: [from, to], statuses: &statuses, history: &history };
+    let machines_of = |nodes: BTreeSet<&str>| {
+        let is_wanted =
+            |id: &MachineId| nodes.contains(&*map.nodes[id.node.index()].name) && !own.contains(id);
+        Vec::from_iter(map.machines().filter(is_wanted).take(MAX_FURTHER))
+    };
+    let at_scarce_links = history.episodes.iter().flat_map(|it| it.links.iter().flatten().flatten());
+    statuses.extend(statuses_of(&machines_of(at_scarce_links.map(|it| &**it).collect())).await);
+
+    let case = refusals::Case {
+        map,
+        pair: &pair,
+        nodes: [from, to],
+        statuses: &statuses,
+        history: &history,
+        period,
+    };
     let (mut causes, mut passing, mut calls) =
         (case.standing(may_pair, &source.directory()), Vec::new(), Vec::new());
     let mut slowness = Vec::new();
@@ -141,6 +161,16 @@ pub async fn explain(source: &impl PairSource, pair: [Name; 2], period: Span) ->
         passing.extend(site.passing_cause(&own.lost).filter(|_| found.is_empty()));
         slowness.extend(found);
         calls.push(CallTimes::new(site, is_slave, &own));
+    }
+    // A neighbour keeps a part of each key within a site, and relays the others.
+    let waits_for_others =
+        sites.iter().zip([false, true]).any(|(site, is_slave)| site.waits_for_others(is_slave));
+    if waits_for_others && !slowness.iter().any(|it| it.cause.is_of_a_part()) {
+        let links = map.links.iter().filter(|it| ends.iter().any(|end| it.ends.contains(&end.name)));
+        let answers = ask(&machines_of(links.flat_map(|it| &it.ends).map(|it| &**it).collect())).await;
+        for (machine, timings) in answers.iter().filter_map(|(name, it)| Some((name, it.as_ref().ok()?))) {
+            slowness.extend(sites[0].slow_neighbour(machine, timings));
+        }
     }
     let (lasting, brief) = case.refusals(&slowness, &source.directory());
     causes.extend(lasting);

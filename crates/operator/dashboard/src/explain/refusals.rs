@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use keybraid_config::NetworkMap;
 use keybraid_config::admin_api::StatusReport;
-use keybraid_core::{MachineId, NodeId, Refusal};
-use keybraid_history::Name;
+use keybraid_core::{AlarmKind, MachineId, NodeId, Refusal};
 use keybraid_history::timings::LASTING_S;
+use keybraid_history::{Name, Span};
 use keybraid_report::{Episode, Report};
 
 use crate::advice::quoted;
@@ -21,10 +22,11 @@ pub(super) struct Case<'a> {
     pub pair: &'a [Name; 2],
     /// The master's and the slave's.
     pub nodes: [NodeId; 2],
-    /// Of their machines, now.
+    /// Of their machines and those at scarce links, now.
     pub statuses: &'a [(MachineId, Option<StatusReport>)],
     /// With only this pair's episodes.
     pub history: &'a Report,
+    pub period: Span,
 }
 
 fn dir_option(directory: &Path) -> String {
@@ -38,6 +40,13 @@ impl Case<'_> {
 
     fn reports(&self, side: usize) -> impl Iterator<Item = &StatusReport> {
         self.statuses.iter().filter(move |(id, _)| id.node == self.nodes[side]).flat_map(|(_, report)| report)
+    }
+
+    /// Its machines were asked, and none answered.
+    fn is_silent(&self, node: &str) -> bool {
+        let mut asked =
+            self.statuses.iter().filter(|(id, _)| self.map.nodes[id.node.index()].name == node).peekable();
+        asked.peek().is_some() && asked.all(|(_, report)| report.is_none())
     }
 
     fn finding(&self, cause: Cause, side: usize, at: &str, what: String, step: String) -> Finding {
@@ -70,7 +79,11 @@ impl Case<'_> {
             };
             found.extend(what.map(|what| self.finding(Cause::Down, side, site, what, step)));
             let mut shut_out = self.reports(side).flat_map(|it| &it.refused.shut_out);
-            if let Some(it) = shut_out.find(|it| may_pair && it.application == *application) {
+            let since = SystemTime::UNIX_EPOCH + Duration::from_millis(self.period.from);
+            let is_recent = |ago_s: f64| since.elapsed().is_ok_and(|it| ago_s <= it.as_secs_f64());
+            if let Some(it) =
+                shut_out.find(|it| may_pair && it.application == *application && is_recent(it.ago_s))
+            {
                 let what = format!("{application} keeps getting 401 at {site}: {}.", it.why);
                 let step = "Give it its present certificate, and its own node's address.".into();
                 found.push(self.finding(Cause::Forbidden, side, application, what, step));
@@ -171,6 +184,19 @@ impl Case<'_> {
             |[a, b]: &[String; 2]| scarce.iter().any(|[c, d]| [a, b] == [c, d] || [a, b] == [d, c]);
         let mut links = Vec::from_iter(self.map.links.iter().filter(|link| is_scarce(&link.ends)));
         links.sort_by(|a, b| a.kbps.total_cmp(&b.kbps));
+        let dead = BTreeSet::from_iter(links.iter().flat_map(|it| &it.ends).filter(|it| self.is_silent(it)));
+        if !dead.is_empty() {
+            let at = Vec::from_iter(dead.into_iter().cloned());
+            return Finding {
+                cause: Cause::Down,
+                site: self.site(0).into(),
+                what: format!("Too little link key, since no machine of {} answers.", at.join(" or ")),
+                step: format!("`keybraid status {dir}` gives the step."),
+                at,
+            };
+        }
+        let alarms = self.statuses.iter().flat_map(|(_, report)| report).flat_map(|it| &it.status.alarms);
+        let is_frozen = alarms.into_iter().any(|it| it.kind == AlarmKind::FrozenKey);
         let failure = |[a, b]: &[String; 2]| {
             let is_raised = |kind: &&str| {
                 let details = [format!("{kind}: {a} to {b}"), format!("{kind}: {b} to {a}")];
@@ -185,6 +211,11 @@ impl Case<'_> {
         let on = if links.is_empty() { String::new() } else { format!(", on {}", described.join(", ")) };
         let step = match links.iter().any(|link| failure(&link.ends).is_some()) {
             true => format!("Repair what has failed. `keybraid status {dir}` says how."),
+            false if is_frozen => {
+                format!(
+                    "Their reserves are frozen, since nodes have restarted together. Run `keybraid admin {dir} thaw`, with `--discard` if a disk may be a restored copy."
+                )
+            }
             false => format!(
                 "Add or upgrade links, cut demand, or raise {}'s priority. `keybraid plan {dir}` names the best upgrade.",
                 self.pair[0]

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-const PROMISE_MS: f64 = 200.0;
+pub const PROMISE_MS: f64 = 200.0;
 /// A call that has just missed a commit waits for it to end, or on a slow disk this long at most, since commits then overlap.
 const LONGEST_STAGGER_MS: f64 = 25.0;
 
@@ -50,8 +50,8 @@ impl Budget {
     /// A rekey between two such sites, at its unluckiest.
     pub fn rekey_ms(self) -> f64 {
         let commit = self.sync.max(self.backing);
-        // There are two calls, and a machine wakes for each and for its commit.
-        2.0 * (commit + commit.min(LONGEST_STAGGER_MS) + 2.0 * self.lateness)
+        // There are two calls, and a machine wakes for each, for its commit and for its backer's answer.
+        2.0 * (commit + commit.min(LONGEST_STAGGER_MS) + 3.0 * self.lateness)
     }
 
     pub fn check(self, name: impl Into<String>, step: impl Into<String>) -> Check {

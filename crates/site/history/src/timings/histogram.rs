@@ -52,7 +52,12 @@ impl Histogram {
     }
 
     pub fn slow_count(&self) -> u64 {
-        self.counts[BOUNDS_MS.partition_point(|bound| *bound <= SLOW_MS)..].iter().sum()
+        self.count_over(SLOW_MS)
+    }
+
+    /// `ms` is one of the bounds.
+    pub fn count_over(&self, ms: f64) -> u64 {
+        self.counts[BOUNDS_MS.partition_point(|bound| *bound <= ms)..].iter().sum()
     }
 
     /// It has been slow for a good while, or more often than not.

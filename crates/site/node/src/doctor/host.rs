@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use keybraid_config::Loaded;
-use keybraid_history::timings::{Check, Histogram, LASTING_S, Verdict};
+use keybraid_history::timings::{Check, Histogram, LASTING_S, PROMISE_MS, Verdict};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{is_slow, usually};
@@ -100,6 +100,8 @@ pub fn cores(config: &Loaded, lateness: &Histogram) -> Check {
     let step =
         "Give it cores of its own: look for a CPU limit, a busy neighbour, swap or a host that pauses it.";
     Check::ok("cores", format!("{cores}; {}", usually("it runs late by", lateness)))
+        // Any host may stall once.
+        .or(Verdict::Risk, lateness.count_over(PROMISE_MS) > 1, step)
         .or(Verdict::Note, is_slow(lateness), step)
         .or(
             Verdict::Note,

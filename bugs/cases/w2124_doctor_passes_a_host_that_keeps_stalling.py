@@ -1,0 +1,19 @@
+"""`doctor` exits with 1 if the 200 ms is at risk (docs/diagnosis.md)."""
+
+import json
+import signal
+import time
+
+from bugs.rig import KEYBRAID, Faults, bug, diamond, up
+
+
+@bug("W2124", "fixed", seconds=20)
+def for_300_ms_in_two_seconds() -> Faults:
+    with up(diamond()) as net:
+        doctor = net.spawn("doctor", KEYBRAID, "--log", "off", "doctor", "--json", "--config", net["west"].config)
+        while doctor.poll() is None:
+            for number, seconds in (signal.SIGSTOP, 0.3), (signal.SIGCONT, 1.7):
+                doctor.send_signal(number)
+                time.sleep(seconds)
+        if json.loads(net.log("doctor"))["is_fit"]:
+            yield "it is called fit"
