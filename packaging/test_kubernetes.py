@@ -1,8 +1,9 @@
-"""Checks what `bundle --kubernetes` writes against Kubernetes' schemas, and then runs it as a kubelet would.
+"""Checks what `bundle --kubernetes` writes against Kubernetes' schemas, applies it to a real API server, and then runs
+it as a kubelet would.
 
-Each pod gets a network and mounts of its own, its Secret read-only, its user, its command and its probes. Nothing
-schedules or evicts a pod. Needs root in a network namespace of its own, `keybraid` and `keybraidd` on the path, and
-kustomize.
+Each pod gets a network and mounts of its own, its Secret read-only, its account, its user, its command and its probes.
+Nothing schedules or evicts a pod. Needs root in a network namespace of its own, `keybraid` and `keybraidd` on the path,
+kubectl, kube-apiserver, etcd and openssl.
 """
 
 import base64
@@ -23,6 +24,7 @@ import yaml  # type: ignore[import-untyped, unused-ignore]
 
 NETWORK = Path(__file__).parent.parent / "examples/small.toml"
 VERSIONS = "1.32", "1.37"
+API_HOST, API_PORT = "10.14.0.1", 6443
 Manifest = dict[str, Any]
 
 
@@ -49,14 +51,44 @@ class Cluster:
         (root / "bin").mkdir()
         for program in "keybraid", "keybraidd":
             shutil.copy(shutil.which(program) or program, root / "bin")
-        (root / "hosts").touch()
+        (root / "hosts").write_text("127.0.0.1 localhost\n")
         run("mount", "--bind", root / "hosts", "/etc/hosts")
         run("ip", "link", "add", "pods", "up", "type", "bridge")
-        run("ip", "address", "add", "10.14.0.1/24", "dev", "pods")
+        run("ip", "address", "add", f"{API_HOST}/24", "dev", "pods")
+
+    def start_api_server(self) -> None:
+        root = self.root
+        name = "-subj", "/CN=kubernetes", "-addext", f"subjectAltName=IP:{API_HOST}"
+        new = "openssl", "req", "-x509", "-nodes", "-newkey", "rsa:2048"
+        run(*new, "-subj", "/CN=cluster", "-keyout", root / "ca.key", "-out", root / "ca.crt")
+        signed = "-CA", root / "ca.crt", "-CAkey", root / "ca.key", "-addext", "basicConstraints=CA:FALSE"
+        run(*new, *name, *signed, "-keyout", root / "api.key", "-out", root / "api.crt")
+        (root / "tokens").write_text("only-for-this-test,admin,admin,system:masters\n")
+        commands = {
+            "etcd": f"--data-dir {root}/etcd --unsafe-no-fsync",
+            "kube-apiserver": f"""--etcd-servers http://127.0.0.1:2379 --bind-address {API_HOST} --advertise-address {API_HOST}
+                --tls-cert-file {root}/api.crt --tls-private-key-file {root}/api.key --client-ca-file {root}/ca.crt
+                --token-auth-file {root}/tokens --authorization-mode RBAC --service-account-issuer https://cluster.example
+                --service-account-key-file {root}/api.key --service-account-signing-key-file {root}/api.key""",
+        }
+        for program, words in commands.items():
+            with (root / f"{program}.log").open("a") as log:
+                self.running[program] = subprocess.Popen([program, *words.split()], stderr=log)
+        wait_until("the API server is up", lambda: self.kubectl("get", "--raw", "/readyz", check=False) == "ok")
+        self.kubectl("create", "namespace", "keys")
+
+    def kubectl(self, *words: str | Path, check: bool = True) -> str:
+        server = "--server", f"https://{API_HOST}:{API_PORT}", "--certificate-authority", self.root / "ca.crt"
+        own = "--kubeconfig", "/dev/null", "--cache-dir", self.root / "cache", "--token", "only-for-this-test"
+        return run("kubectl", *server, *own, "--namespace", "keys", *words, check=check)
+
+    def secret(self, name: str) -> dict[str, str]:
+        return dict(json.loads(self.kubectl("get", "secret", name, "--output", "json"))["data"])
 
     def apply(self) -> list[Manifest]:
-        """As `kubectl apply -k`. A Secret's new files take the old ones' place at once, and no pod restarts."""
-        manifests: list[Manifest] = list(yaml.safe_load_all(run("kustomize", "build", self.dir)))
+        """A Secret's new files take the old ones' place at once, and no pod restarts."""
+        self.kubectl("apply", "--server-side", "--force-conflicts", "-k", self.dir)
+        manifests: list[Manifest] = list(yaml.safe_load_all(self.kubectl("kustomize", self.dir)))
         for manifest in manifests:
             name, namespace = manifest["metadata"]["name"], manifest["metadata"]["namespace"]
             if manifest["kind"] == "StatefulSet":
@@ -65,11 +97,11 @@ class Cluster:
                 with (self.root / "hosts").open("a") as hosts:
                     print(address, f"{name}-0.{manifest['spec']['serviceName']}.{namespace}.svc", file=hosts)
             elif manifest["kind"] == "Secret":
-                self.deliver(self.root / "secrets" / name, manifest["data"])
+                self.deliver(name)
         return manifests
 
-    @staticmethod
-    def deliver(secret: Path, files: dict[str, str]) -> None:
+    def deliver(self, name: str) -> None:
+        secret, files = self.root / "secrets" / name, self.secret(name)
         generation = secret / f"..{time.monotonic_ns()}"
         generation.mkdir(parents=True)
         for key, text in files.items():
@@ -91,12 +123,22 @@ class Cluster:
         mounts = [(Path(place), place, True) for place in ("/usr", "/lib", "/lib64", "/dev", "/proc") if Path(place).exists()]
         mounts += [(self.root / "bin", "/opt", True)]
         mounts += [(secrets.get(it["name"], volume), it["mountPath"], it.get("readOnly", False)) for it in container["volumeMounts"]]
+        env = [f"{it['name']}={it['value']}" for it in container.get("env", [])]
+        env += [f"KUBERNETES_SERVICE_HOST={API_HOST}", f"KUBERNETES_SERVICE_PORT={API_PORT}"]
+        self.deliver(name)
+        if pod.get("automountServiceAccountToken", True):
+            account = self.root / "accounts" / name
+            account.mkdir(parents=True, exist_ok=True)
+            (account / "token").write_text(self.kubectl("create", "token", pod["serviceAccountName"]))
+            (account / "namespace").write_text("keys")
+            shutil.copy(self.root / "ca.crt", account)
+            mounts += [(account, "/var/run/secrets/kubernetes.io/serviceaccount", True)]
         steps = [f"mkdir -p {own}{place} && mount --bind -o {'ro' if is_read_only else 'rw'} {source} {own}{place}" for source, place, is_read_only in mounts]
         steps += [f"touch {own}/etc/hosts && mount --bind {self.root}/hosts {own}/etc/hosts", "read -r _", "ip link set lo up"]
         steps += [f"ip address add {self.addresses[name]}/24 dev eth0", "ip link set eth0 up"]
         script = "echo\n" + "\n".join(steps) + f'\nexec chroot --userspec {user}:{user} {own} /usr/bin/env PATH=/opt:/usr/bin "$@"'
         with (self.root / f"{name}.log").open("a") as log:
-            command = ["unshare", "--net", "--mount", "sh", "-ec", script, "-", *container["command"]]
+            command = ["unshare", "--net", "--mount", "sh", "-ec", script, "-", *env, *container["command"]]
             process = self.running[name] = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
         assert process.stdin and process.stdout and process.stdout.readline()
         # The same hardware address as before, so that nobody's ARP cache misleads it.
@@ -139,6 +181,7 @@ class Kubernetes(unittest.TestCase):
     def test_the_manifests_are_valid_and_a_pod_that_loses_its_volume_after_a_renewal_comes_back(self) -> None:
         cluster = Cluster(Path(self.enterContext(tempfile.TemporaryDirectory())))
         self.addCleanup(cluster.stop)
+        cluster.start_api_server()
         run("keybraid", "bundle", NETWORK, "--dir", cluster.dir, "--standbys", "--kubernetes", "keys")
         manifests = cluster.apply()
         for version in VERSIONS:
@@ -167,19 +210,36 @@ class Kubernetes(unittest.TestCase):
 
         wait_until("all are ready", are_all_ready)
         wait_until("a pair rekeys", rekeys)
+        may = ["auth", "can-i", "--as", "system:serviceaccount:keys:keybraid-west", "get"]
+        self.assertEqual([cluster.kubectl(*may, f"secret/{it}", check=False) for it in ("west", "east")], ["yes\n", "no\n"])
+
+        def has_saved_its_certificate() -> bool:
+            return base64.b64decode(cluster.secret("west")["node.pem"]) == (cluster.dir / "nodes/west/node.pem").read_bytes()
+
+        def come_back_with_no_volume() -> None:
+            wait_until("west has saved its renewal", has_saved_its_certificate)
+            cluster.kill("west")
+            shutil.rmtree(cluster.root / "volumes/west")
+            cluster.start("west")
+            wait_until("west is back", are_all_ready)
+            wait_until("a pair rekeys at west", rekeys)
+            wait_until("west has its cover", lambda: cluster.status()["nodes"][0]["covered"])
+
         old = shutil.copy(cluster.dir / "nodes/west/node.pem", cluster.root)
         cluster.admin("renew", "--node", "west")
         cluster.admin("revoke-cert", old)
-        wait_until("status says that the Secrets are behind", stale_bundles)
-        cluster.apply()
+        wait_until("status says that the mounts are behind", stale_bundles)
+        come_back_with_no_volume()
+        cluster.deliver("west-standby")
         wait_until("status says so no more", lambda: not stale_bundles())
 
-        cluster.kill("west")
-        shutil.rmtree(cluster.root / "volumes/west")
-        cluster.start("west")
-        wait_until("west is back", are_all_ready)
-        wait_until("a pair rekeys at west", rekeys)
-        wait_until("west has its cover", lambda: cluster.status()["nodes"][0]["covered"])
+        # A kubelet delivers a changed Secret to a running pod too.
+        for step in ["add-ca"], ["renew"], ["drop-old-cas", "--yes"]:
+            wait_until("west has saved its CAs", lambda: base64.b64decode(cluster.secret("west")["ca.pem"]) == (cluster.dir / "ca.pem").read_bytes())
+            cluster.deliver("west")
+            cluster.admin(*step)
+            wait_until("west has saved its renewal", has_saved_its_certificate)
+        come_back_with_no_volume()
 
         cluster.admin("add-standby", "north", "--host", "north-2-0.keybraid.keys.svc")
         cluster.apply()

@@ -37,10 +37,33 @@ So a call now counts one commit and at most 25 ms of another, and the test overl
 | Witnesses 30 ms away | 120 | All of the warm | 135 | 110, fit |
 | Witnesses 120 ms away | 295 | None of the warm | 491 | 290, unfit |
 
+A model that wrote none of this then starved both sites of one pair, on one core, with 240 rekeys on a schedule. One run each:
+
+| The CPU | Missed | Longest, ms | `--config` | `--dir` |
+|---|---|---|---|---|
+| Free | 0 | 13 | Fit | Fit |
+| Beside 8 busy loops | 0 | 65 | Fit | Fit |
+| Beside 32 | 11 | 261 | Fit, at 154 ms: **wrong** | Unfit, by a refusal |
+| Beside 128, or at `nice` 19 beside 4 | All | 687, 3,628 | Unfit | Unfit |
+| Stopped for 50 ms in 100 | 0 | 195 | Unfit | Unfit |
+| For 80 or 95 in 100, or 200 in 250 | All | 456 to 699 | Unfit | Unfit |
+| For 300 ms in 2 s | 24 | 293 | Fit: **wrong** | Unfit |
+
+The longest rekeys took six or seven times the lateness, so a call now counts three wakes, not two. And two stalls of over 200 ms in the test are a risk by themselves.
+
 ## Kubernetes
 
 A renewal was saved in the volume, so a pod that lost it went back to a revoked certificate. Nothing can let that one in.
-Manifests with the Secret written out would be one more copy of each key, and as stale. A node that writes its own Secret needs the API and a token. So the directory is a kustomization, whose Secrets are made from the bundles as they are applied, and `status` warns until they have been.
+Manifests with the Secret written out would be one more copy of each key, and as stale. So the directory is a kustomization, whose Secrets are made from the bundles as they are applied. At first the operator had to apply them after each renewal. A pod now writes its own.
+
+| Way back without a volume | Verdict |
+|---|---|
+| Renew on the same key, or fetch the new identity from a neighbour, sealed under the storage key | If the Secret is enough to come back, revoking its certificate no longer shuts out a thief of it. |
+| A second volume for the identity | A lost host takes both. |
+| `admin` runs `kubectl` | It cannot know the operator's overlay or cluster. |
+| The pod updates its Secret | Chosen. It costs each pod a token, for a Secret that it has mounted anyway. |
+
+It writes only while the Secret is as its mount shows it, so it never overwrites a bundle that was applied later. A second renewal therefore waits for the kubelet, about a minute. The pod then owns those fields, so `kubectl apply` needs `--force-conflicts`.
 
 ## What failed
 

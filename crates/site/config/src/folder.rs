@@ -70,7 +70,8 @@ impl Folder {
         folder.reopen()
     }
 
-    pub(super) fn reopen(&self) -> Result<Self> {
+    /// As the files now stand.
+    pub fn reopen(&self) -> Result<Self> {
         let sealed = self.sealed.as_ref().filter(|sealed| sealed.path.exists());
         let path = sealed.map_or_else(|| self.record_path(), |sealed| sealed.path.clone());
         let read = || {
@@ -129,7 +130,8 @@ impl Folder {
         self.recorded(path).map_or_else(|| fs::read(self.join(path)), |text| text.load().map(Into::into))
     }
 
-    pub(super) fn text(&self, path: &Path) -> io::Result<String> {
+    /// What is in force.
+    pub fn text(&self, path: &Path) -> io::Result<String> {
         self.recorded(path).map_or_else(|| fs::read_to_string(self.join(path)), Text::load)
     }
 

@@ -27,6 +27,7 @@ pub mod memory;
 mod metrics;
 mod number;
 mod peers;
+mod pod;
 mod ports;
 mod pulse;
 mod reconfigure;

@@ -1,3 +1,21 @@
+# A pod saves each renewal in its own Secret, so that it can come back without its volume.
+apiVersion: v1
+kind: ServiceAccount
+metadata: { name: "keybraid-${NAME}", namespace: "${NAMESPACE}" }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: { name: "keybraid-${NAME}", namespace: "${NAMESPACE}" }
+rules:
+  - { apiGroups: [""], resources: [secrets], resourceNames: ["${NAME}"], verbs: [get, update] }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: { name: "keybraid-${NAME}", namespace: "${NAMESPACE}" }
+roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: "keybraid-${NAME}" }
+subjects:
+  - { kind: ServiceAccount, name: "keybraid-${NAME}", namespace: "${NAMESPACE}" }
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -19,7 +37,7 @@ spec:
         app.kubernetes.io/component: node
         keybraid/site: "${SITE}"
     spec:
-      automountServiceAccountToken: false
+      serviceAccountName: "keybraid-${NAME}"
       enableServiceLinks: false
       affinity:
         podAntiAffinity:
@@ -46,6 +64,8 @@ spec:
           image: keybraid
           imagePullPolicy: IfNotPresent
           command: [keybraidd, --config, /etc/keybraid/node/node.toml, --data, /var/lib/keybraid/data]
+          env:
+            - { name: KEYBRAID_SECRET, value: "${NAME}" }
           ports:
             - { name: api, containerPort: ${API} }
             - { name: peers, containerPort: ${PEERS} }

@@ -20,13 +20,14 @@ pub struct Request {
     /// A gateway's holds key.
     body: Zeroizing<Vec<u8>>,
     idempotency_key: Option<String>,
+    bearer: Option<Zeroizing<String>>,
 }
 
 impl Request {
     /// `path` includes any query. A body is sent as JSON.
     pub fn new(method: Method, path: &str, body: impl Into<Vec<u8>>) -> Self {
         let path = utf8_percent_encode(path, BREAKS).collect();
-        Self { method, path, body: Zeroizing::new(body.into()), idempotency_key: None }
+        Self { method, path, body: Zeroizing::new(body.into()), idempotency_key: None, bearer: None }
     }
 
     pub fn get(path: &str) -> Self {
@@ -75,13 +76,17 @@ impl Request {
         Self { idempotency_key: Some(utf8_percent_encode(key, BREAKS).collect()), ..self }
     }
 
+    pub fn with_bearer(self, token: &str) -> Self {
+        Self { bearer: Some(Zeroizing::new(utf8_percent_encode(token, BREAKS).collect())), ..self }
+    }
+
     fn call(method: Method, peer: &str, name: &str, body: String) -> Self {
         let path = format!("/api/v1/keys/{}/{name}", utf8_percent_encode(peer, RESERVED));
-        Self { method, path, body: Zeroizing::new(body.into()), idempotency_key: None }
+        Self { method, path, body: Zeroizing::new(body.into()), idempotency_key: None, bearer: None }
     }
 
     pub(super) fn encode(&self, authority: &str, prefix: &str) -> Zeroizing<Vec<u8>> {
-        let Self { method, path, body, idempotency_key } = self;
+        let Self { method, path, body, idempotency_key, bearer } = self;
         let mut bytes = Vec::with_capacity(256 + path.len() + body.len());
         for part in [method.as_str(), " ", prefix, path, " HTTP/1.1\r\nHost: ", authority] {
             bytes.extend(part.as_bytes());
@@ -89,6 +94,10 @@ impl Request {
         if let Some(key) = idempotency_key {
             bytes.extend(b"\r\nIdempotency-Key: ");
             bytes.extend(key.as_bytes());
+        }
+        if let Some(token) = bearer {
+            bytes.extend(b"\r\nAuthorization: Bearer ");
+            bytes.extend(token.as_bytes());
         }
         if method != Method::GET || !body.is_empty() {
             write!(bytes, "\r\nContent-Type: application/json\r\nContent-Length: {}", body.len())
