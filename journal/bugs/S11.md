@@ -1,6 +1,6 @@
 # S11: standbys on too few cores take over needlessly, and calls can hang
 
-**Known issue.** With standbys on too few cores, there are needless takeovers and calls can hang. Where many sites share cores that are three quarters busy, a takeover misses a few rekeys, and can leave them all overloaded for good.
+**Known issue.** With standbys on too few cores, there are needless takeovers and calls can hang. Where many sites share cores that are three quarters busy, a takeover can miss rekeys.
 
 **Found by** a model that ran Tidewater with standbys on two cores. **Open.**
 
@@ -23,9 +23,10 @@ A wait of 2 ms would also add 56 ms to every real takeover ([P8](P8.md)), which 
 Another refused every call 900 ms after it had joined the machine's line, and not after the engine took it. In three such pairs of runs 0, 11,642 and 90 calls hung, against 36, 1,558 and 1,015 without.
 Even refusals, nearly all of which never reach the engine, took up to 1 s as their callers saw it. A process cannot count the time that a call spends in its socket while it has no core, nor its caller's own wait for one.
 
-**Fixed in part.** A machine takes its partner's [pulse](../decisions/pulse.md) before it gives up on it. That ends the takeovers for a long turn, or a queue for the cores that the pulse's thread gets through. It does nothing for the hangs, or for the lasting overload that two runs on that page show.
+**Fixed in part.** A machine takes its partner's [pulse](../decisions/pulse.md) before it gives up on it. That ends the takeovers for a long turn, or a queue for the cores that the pulse's thread gets through. It does nothing for the hangs.
 
 **Test.** `bugs/cases/s11_too_few_cores.py`, which shows it by timing. It looks for violations, such as calls that hang, and does not count takeovers.
 `two_machines_that_are_equally_short_of_cpu_…` in `crates/lab/sim/tests/scripted/deadlines.rs` has two machines whose engines have a core in turn, for 120 ms each, and now holds.
 
-**Perhaps the same.** `drill takeovers --standbys` on 16 cores also has needless takeovers, misses and sometimes hung calls. It was not traced, and [may be worse than in 0.2.0](../measurements/release-0.3.0.md).
+**The lasting overload** of `drill takeovers --standbys` was [a loop](../decisions/feedback-under-load.md) of lost sessions, and its hung calls were mostly the drill's own lack of a core. Both are mended.
+`a_stall_costs_no_roll_call_or_session_while_no_view_names_the_standby` in `crates/lab/sim/tests/scripted/starving.rs` tests the product's part. Two cores are still too few.

@@ -46,4 +46,4 @@ In virtual time:
 
 So the generator's lag came from a lack of cores, and more threads did not mend it. The drill shows no gain from the pulse.
 
-In the last two runs one takeover filled all 12 cores, which are three quarters busy without it, and every site then stayed late to the end. That was not traced. The dev profile's cost was not told apart from a regression.
+In the last two runs one takeover filled all 12 cores, which are three quarters busy without it, and every site then stayed late to the end. [That was traced later](feedback-under-load.md).
