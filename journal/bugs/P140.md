@@ -1,6 +1,6 @@
-# P140: lost shielded keys go back slowly over a thin, dry link
+# P140: lost shielded keys went back slowly over a thin, dry link
 
-**Known issue.** Over a very thin, dry link, lost shielded keys go back in small shipments, so other pairs wait longer than they need to. They cost 12% more than their size at 12 kbit/s, 30% at 0.5 and 53% at 0.25.
+Over a very thin, dry link, lost shielded keys went back in small shipments, so other pairs waited longer than they needed to.
 
 **Found by** the fault search, in seed 8796093022272, once far stocks changed its timing. It shows with some timings only.
 
@@ -8,8 +8,9 @@
 
 **Cause.** A lost key may take a link's last byte. So the link stays empty, and each shipment is the least that is allowed.
 
-**Fix to try.** Wait for room for 256 bytes, unless a slave is asking.
+**Fix.** Unless a slave is waiting, a shipment waits for room for 16 times its check value, for up to 10 s after the last. Without that limit, live calls could keep the link too low for good.
+At 0.5 kbit/s the keys now cost 9% more than their size, where they cost 30%.
 
-That seed now passes, and must. Its shipments have about 340 bytes, since keys that go again take larger parts ([S60](S60.md)).
+**Cost.** On such a link, one key may get its second copy up to 10 s later. The last of them gets it sooner.
 
-**Test.** `shielded_keys_would_go_again_in_large_shipments_…` in `crates/lab/sim/tests/scripted/restoring.rs` is expected to fail.
+**Test.** `shielded_keys_go_again_in_large_shipments_…` in `crates/lab/sim/tests/scripted/restoring.rs`.

@@ -208,13 +208,12 @@ fn cost_of_resending(kbps: f64) -> f64 {
     net.pad_used_since(sent) as f64 / (4.0 * 32.0 * 500.0)
 }
 
+/// P140.
 #[test]
-fn shielded_keys_would_go_again_in_large_shipments_however_thin_the_links() {
+fn shielded_keys_go_again_in_large_shipments_however_thin_the_links() {
     let [usual, thin] = [12.0, 0.5].map(cost_of_resending);
     assert!((1.0..1.2).contains(&usual), "{usual}");
-    keybraid_bugs::open_bug("P140", "times their size", || {
-        assert!(thin < 1.2, "they cost {thin} times their size")
-    });
+    assert!(thin < 1.2, "they cost {thin} times their size");
 }
 
 #[test]

@@ -39,6 +39,10 @@ const NEWEST_FOR: Micros = 15 * SECOND;
 const LOOK_AHEAD: usize = 1024;
 /// Busy links never hold much at once, so a shipment asks them for no more of a key than this.
 const LEAST_PART_BYTES: u32 = 32;
+/// Unless a slave is waiting, a shipment waits for room for this many times its check value. It does so for only this long
+/// after the last, since other pairs may keep the link low.
+const WORTHWHILE_TIMES: u32 = 16;
+const WORTHWHILE_WAIT: Micros = 10 * SECOND;
 /// So many bytes of moved slaves' keys may go at any price, and then one for each such time.
 const GUEST_BURST_BYTES: Micros = 2048;
 const MICROS_PER_GUEST_BYTE: Micros = 30 * MILLISECOND;
@@ -78,6 +82,7 @@ pub(in crate::stock) struct Restoring {
     /// The commit that has entered those. The other end takes each only once, so none goes before that.
     pub entering: Option<Pending>,
     next_try: Micros,
+    shipped_at: Micros,
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
     next_turn: Micros,
     newest_bytes: u32,
@@ -254,11 +259,17 @@ impl Restoring {
             let ledger = &cx.common.ledger;
             keys.retain(|key| ledger.get(key.stock, key.id).is_some_and(|it| !it.stored.stage.is_read()));
         }
+        // On a dry link each shipment would be the least that is allowed, and much of it check value.
+        let worthwhile = match self.wanted.is_empty() && cx.env.now < self.shipped_at + WORTHWHILE_WAIT {
+            true => (WORTHWHILE_TIMES * payload::overhead(shared.id, false))
+                .min(keys.iter().map(|key| key.bytes).sum()),
+            false => 0,
+        };
         let route_for = |key: &Candidate| {
             // Each part needs a byte for each lane.
             let least =
                 if key.bytes < LEAST_PART_BYTES + MIN_KEY_BYTES { key.bytes } else { LEAST_PART_BYTES };
-            let route = find_route(cx.env, cx.carrier, shared, claim, least);
+            let route = find_route(cx.env, cx.carrier, shared, claim, least.max(worthwhile));
             route.filter(|route| route.second.is_some() || key.takes_one_path)
         };
         // A key that waits for a second path holds up no other.
@@ -296,6 +307,7 @@ impl Restoring {
         if turn == Turn::Guests {
             self.guests_sent.add(cx.env.now, bytes);
         }
+        self.shipped_at = cx.env.now;
         shared.ship(cx.env, cx.carrier, route, contents);
         Some(bytes)
     }
