@@ -53,3 +53,7 @@ So up to three quarters of the grid's rise goes when less is shipped ahead of ne
 A `burst_doubt` of 0.05, 0.2 or 0.4 was worse: 992, 946 and 1,581.
 
 Nor is [P550](P550.md) the cause: the grid refuses 338 in 45 s with either window.
+
+## Top-ups are not the cause
+
+Having top-ups leave half or all of what must last until the next burst was tried, on 30 nodes for 45 s. The grid's 129 refusals became 114 and 124, and the hub's 75 became 81 and 68. That is within the noise.

@@ -88,6 +88,23 @@ async fn status_names_the_nodes_that_differ_from_the_directory() {
 }
 
 #[test]
+fn a_links_rare_bursts_survive_an_export_and_can_be_changed() {
+    let (net, scratch) = (Net::prepare(SMALL, Default::default()), Scratch::new());
+    let (file, add) = (scratch.path().join("file.toml"), "admin --offline add-link south north --kbps 0.1");
+    net.run(&format!("{add} --burst-s 1")).fails(2, "burst_s");
+    net.run(&format!("{add} --burst-s 10800")).succeeds();
+    net.run(add).fails(2, "the same `burst_s`");
+    let text = net.run("admin --offline export").succeeds().stdout;
+    let apply = |text: &str| {
+        std::fs::write(&file, text).unwrap();
+        net.run(&format!("admin --offline apply {}", file.display())).succeeds().stdout
+    };
+    assert!(text.contains("burst_s = 10800") && apply(&text).starts_with("Changes: 0."), "{text}");
+    assert!(apply(&text.replace("10800", "5400")).contains("burst_s 10800.0 -> 5400.0"));
+    assert!(net.run("admin --offline export").succeeds().stdout.contains("burst_s = 5400"));
+}
+
+#[test]
 fn links_with_real_devices_survive_an_export() {
     let (net, scratch) = (Net::prepare(SMALL, Default::default()), Scratch::new());
     let (file, dir) = (scratch.path().join("file.toml"), net.dir().display());

@@ -22,6 +22,9 @@ use crate::{
     ViolationKind,
 };
 
+/// That bound takes several times as long to solve.
+const MOST_LINKS_FOR_SECOND_LANES: usize = 1000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// Every device key and every packet will be given, from the start of the cluster.
@@ -286,6 +289,7 @@ impl Checker {
         for (reason, count) in refused.iter().filter_map(|row| Some((row.reason?, row.refused))) {
             *refusal_reasons.entry(reason).or_default() += count;
         }
+        let solved = generated.as_ref().filter(|_| options.solve);
         Ok(Report {
             scenario: scenario.name.clone(),
             seed: scenario.seed,
@@ -302,7 +306,10 @@ impl Checker {
             refusal_reasons,
             link_bits,
             margin,
-            bound_share: generated.filter(|_| options.solve).map(|generated| service.bound_share(&generated)),
+            bound_share: solved.map(|links| service.bound_share(links, keybraid_plan::bound)),
+            bound_share_with_second_lanes: solved
+                .filter(|links| links.len() <= MOST_LINKS_FOR_SECOND_LANES)
+                .map(|links| service.bound_share(links, keybraid_plan::bound_with_second_lanes)),
             faults: faults.collect(),
             shortages,
             wrong_pair_probes: probes,

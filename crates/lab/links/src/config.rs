@@ -80,6 +80,9 @@ pub struct LinkConfig {
     pub kbps: f64,
     #[serde(default, deserialize_with = "not_negative")]
     pub swing: f64,
+    /// In place of the simulator's.
+    #[serde(default, deserialize_with = "some_positive", skip_serializing_if = "Option::is_none")]
+    pub burst_s: Option<f64>,
     /// Its place in the network file, so that it wanders alike in whichever simulator has it.
     /// By default, its place in this file.
     pub index: Option<u64>,
@@ -132,6 +135,10 @@ fn not_negative<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Er
 
 fn positive<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
     within(1e-6, f64::deserialize(deserializer)?)
+}
+
+fn some_positive<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<f64>, D::Error> {
+    positive(deserializer).map(Some)
 }
 
 fn within<E: de::Error>(least: f64, value: f64) -> Result<f64, E> {

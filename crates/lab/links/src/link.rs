@@ -63,10 +63,11 @@ pub struct Link {
 impl Link {
     pub fn new(link: LinkConfig, place: u64, config: &Config, now_s: f64) -> Self {
         let stream = link.index.unwrap_or(place) ^ u64::from(link.number) << 32;
-        let mut source = LinkYield::new(config.seed, stream, link.kbps, link.swing, config.burst_s);
+        let burst_s = link.burst_s.unwrap_or(config.burst_s);
+        let mut source = LinkYield::new(config.seed, stream, link.kbps, link.swing, burst_s);
         // A link added later has made nothing so far.
         source.release(now_s);
-        let store_s = config.store_s.max(MIN_STORE_BURSTS * config.burst_s);
+        let store_s = config.store_s.max(MIN_STORE_BURSTS * burst_s);
         Self {
             capacity: match config.awkward {
                 true => AWKWARD_STORE_KEYS * u64::from(AWKWARD_KEY_BYTES),
@@ -212,7 +213,14 @@ mod tests {
     /// 1,000 bytes a second, steadily.
     fn link(config: Config) -> Link {
         Link::new(
-            LinkConfig { ends: ["a".into(), "b".into()], kbps: 8.0, swing: 0.0, index: None, number: 0 },
+            LinkConfig {
+                ends: ["a".into(), "b".into()],
+                kbps: 8.0,
+                swing: 0.0,
+                burst_s: None,
+                index: None,
+                number: 0,
+            },
             0,
             &config,
             0.0,

@@ -271,8 +271,8 @@ impl State {
         let (now_s, mut old) = (self.now_s(), std::mem::take(&mut self.links));
         for (link, place) in self.config.links.iter().zip(0..) {
             let name = name(&link.ends, link.number);
-            let same_rate =
-                |old: &Tracked| (old.link.config.kbps, old.link.config.swing) == (link.kbps, link.swing);
+            let rate = |link: &LinkConfig| (link.kbps, link.swing, link.burst_s);
+            let same_rate = |old: &Tracked| rate(&old.link.config) == rate(link);
             let new =
                 || Tracked { link: Link::new(link.clone(), place, &self.config, now_s), recorded: (0, 0) };
             let tracked = old.remove(&name).filter(same_rate).unwrap_or_else(new);

@@ -22,7 +22,7 @@ struct Lab {
 }
 
 fn link(a: &str, b: &str, kbps: f64) -> LinkConfig {
-    LinkConfig { ends: [a.into(), b.into()], kbps, swing: 0.15, index: None, number: 0 }
+    LinkConfig { ends: [a.into(), b.into()], kbps, swing: 0.15, burst_s: None, index: None, number: 0 }
 }
 
 impl Lab {

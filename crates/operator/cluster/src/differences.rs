@@ -87,7 +87,11 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
             found.push(Difference::removal(format!("replace the devices of {subject}, and erase their key")));
         }
         found.extend(match old_links.get(subject) {
-            Some(was) => of_members(subject, &MapLink { kbps: was.kbps, ..(*link).clone() }, link),
+            Some(was) => of_members(
+                subject,
+                &MapLink { kbps: was.kbps, burst_s: was.burst_s, ..(*link).clone() },
+                link,
+            ),
             None => Some(Difference::new(format!("add {subject} at {} kbit/s", link.kbps))),
         });
     }

@@ -132,7 +132,8 @@ fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String
             spec.bytes_per_s.into()
         });
         if bytes_per_s > 0.0 {
-            links.push(Link::simulated(leader, follower, bytes_per_s / 125.0, 0.0));
+            let burst_s = (spec.burst_s > 0).then_some(spec.burst_s.into());
+            links.push(Link { burst_s, ..Link::simulated(leader, follower, bytes_per_s / 125.0, 0.0) });
         } else {
             let [a, b] = [leader, follower].map(|end| &map.nodes[end.index()].name);
             let held = last[&leader].status.links.iter().filter(|link| link.peer == follower);
@@ -144,7 +145,7 @@ fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String
     }
     if unmeasured > 0 {
         notes.push(format!(
-            "links that count at their nominal rate, being full, just restarted or fed from an uncounted store: {unmeasured}"
+            "links that count at their nominal rate, being full, just restarted, between rare bursts or fed from an uncounted store: {unmeasured}"
         ));
     }
     Ok(links)
@@ -159,6 +160,9 @@ fn yield_of(spec: &LinkSpec, first: &Sample, last: &Sample) -> Option<f64> {
     });
     if is_dry {
         return Some(0.0);
+    }
+    if spec.burst_s > 0 {
+        return None;
     }
     let read = |sample: &Sample| {
         let report = sample.get(&ends.leader)?;

@@ -95,11 +95,14 @@ impl LinkView {
         let has_failed = alarms.iter().any(|kind| STOP_SUPPLY.contains(kind));
         let is_dry = side.is_some() && kbps(pool_bytes as f64) < DRY_BELOW_S * link.kbps;
         let is_full = side.is_some_and(|side| side.full);
-        let is_draining = has_failed || !is_full && spent_kbps > (1.0 + MIN_DRAIN_SHARE) * supply_kbps;
+        // Between rare bursts no reading shows what a link gives, and one lot is many seconds of that.
+        let is_nominal = is_full || link.burst_s.is_some();
+        let is_draining = has_failed || !is_nominal && spent_kbps > (1.0 + MIN_DRAIN_SHARE) * supply_kbps;
         let relays = side.is_some() && sides.iter().flatten().all(|(_, side)| side.usable);
         let most = link.kbps.max(supply_kbps);
         let gives_kbps = match earlier.map(|it| it.gives_kbps).filter(|gave| *gave > 0.0) {
             _ if has_failed || !relays => 0.0,
+            _ if link.burst_s.is_some() => link.kbps,
             Some(gave) => gave + SMOOTHING * (if is_full { most } else { supply_kbps } - gave),
             // In a short reading, only a link that falls behind shows all that it can give.
             None if is_draining && !is_dry => supply_kbps,

@@ -33,7 +33,7 @@ pub use line::{Conditions, Flow, Line, Lines, Place, Route};
 pub use link_yield::LinkYield;
 pub use lists::{first_few, first_lines};
 pub use names::{check_name, from_cell, normal_name, to_cell};
-pub use network::{App, Link, Network, Node};
+pub use network::{App, Link, MIXED_BURSTS, Network, Node};
 pub use recovery::RecoverySites;
 pub use scenario::{DEFAULT_BURST_S, Scenario};
 pub use schedule::Pair;

@@ -16,6 +16,10 @@ use crate::write::{is_default, write_key, write_list};
 
 /// Keeps a link's bytes per second within 32 bits.
 const MAX_KBPS: f64 = 10_000_000.0;
+/// By default, no key is kept in a reserve for longer.
+const MAX_BURST_S: f64 = 86_400.0;
+/// A fibre that was cut would raise no alarm for hours.
+pub const MIXED_BURSTS: &str = "these nodes already have a link, and all its devices need the same `burst_s`";
 
 /// A node's [`NodeId`] is its index in `nodes`.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -90,6 +94,9 @@ pub struct Link<N = NodeId> {
     pub kbps: f64,
     #[serde(default)]
     pub swing: f64,
+    /// The seconds between its bursts, if they are rare, as a satellite's passes are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub burst_s: Option<f64>,
     /// Real equipment. Without it, the link is simulated.
     pub device: Option<Device>,
     /// A file may join two nodes several times. They then have one link, with the sum of these
@@ -233,16 +240,18 @@ impl<'de> Deserialize<'de> for App {
 
 impl<N> Link<N> {
     fn with_ends<M>(self, ends: [M; 2]) -> Link<M> {
-        Link { ends, kbps: self.kbps, swing: self.swing, device: self.device, parts: self.parts }
+        let Self { kbps, swing, burst_s, device, parts, .. } = self;
+        Link { ends, kbps, swing, burst_s, device, parts }
     }
 
-    /// Checks `kbps` and `swing` as a file's are.
+    /// Checks `kbps`, `swing` and `burst_s` as a file's are.
     pub fn check(&self) -> Result<(), String> {
         self.check_rate().map_err(|mistake| mistake.cause)
     }
 
     fn check_rate(&self) -> Result<(), Mistake> {
         in_range("kbps", self.kbps, 0.001..=MAX_KBPS)?;
+        self.burst_s.map_or(Ok(()), |burst_s| in_range("burst_s", burst_s, 10.0..=MAX_BURST_S))?;
         in_range("swing", self.swing, 0.0..=1.0)
     }
 
@@ -253,7 +262,7 @@ impl<N> Link<N> {
 
 impl Link {
     pub fn simulated(a: NodeId, b: NodeId, kbps: f64, swing: f64) -> Self {
-        Self { ends: [a, b], kbps, swing, device: None, parts: Vec::new() }
+        Self { ends: [a, b], kbps, swing, burst_s: None, device: None, parts: Vec::new() }
     }
 
     /// One for each pair of devices.
@@ -265,6 +274,7 @@ impl Link {
         require(self.device.is_some() == part.device.is_some(), "ends", || {
             "these nodes already have a link, and real and simulated key cannot be mixed".into()
         })?;
+        require(self.burst_s == part.burst_s, "burst_s", || MIXED_BURSTS.into())?;
         if self.parts.is_empty() {
             self.parts.push(self.clone());
         }
@@ -281,6 +291,7 @@ impl Link {
         LinkSpec {
             ends: self.link_ends(),
             bytes_per_s: (self.bits_per_s() / 8.0).round().max(1.0) as u32,
+            burst_s: self.burst_s.unwrap_or(0.0).round() as u32,
             generation: 0,
         }
     }

@@ -138,7 +138,12 @@ impl Scenario {
     /// The key that a link will yield. Its times include the head start.
     pub fn link_yield(&self, link: usize) -> LinkYield {
         let spec = &self.network.links[link];
-        LinkYield::new(self.seed, link as u64, spec.kbps, spec.swing, self.burst_s)
+        LinkYield::new(self.seed, link as u64, spec.kbps, spec.swing, spec.burst_s.unwrap_or(self.burst_s))
+    }
+
+    /// The longest that any link takes between bursts.
+    pub fn longest_burst_s(&self) -> f64 {
+        self.network.links.iter().filter_map(|link| link.burst_s).fold(self.burst_s, f64::max)
     }
 }
 

@@ -4,6 +4,7 @@
 //! [`phases`] splits a scenario into the stretches that each have their own, and [`Plan`] says
 //! what limits each, what could break it and what would help.
 
+mod bursts;
 mod explain;
 mod flow;
 mod losses;
@@ -14,7 +15,9 @@ mod report;
 mod shortage;
 mod what_if;
 
+pub use bursts::RareBursts;
 pub use flow::{Bound, Demand, Prices, Shares, Solver, bound, water_level};
 pub use phase::{Phase, phases};
 pub use report::{Loss, Lost, Options, PhasePlan, Plan, SecondPath, ShortagePlan, Study, Upgrade};
 pub use shortage::Shortage;
+pub use what_if::bound_with_second_lanes;

@@ -110,6 +110,10 @@ impl Plan<'_> {
                 None => {}
             }
         }
+        if !self.rare_bursts.is_empty() {
+            blocks.push(Block::Heading("Rare bursts".into()));
+            blocks.extend(self.rare_bursts.iter().map(|link| Block::Text(link.sentences())));
+        }
         if !self.guarantees.pairs.is_empty() {
             blocks.push(Block::Heading("Guarantees".into()));
             blocks.push(Block::Text(self.guarantees.summary()));
@@ -205,12 +209,15 @@ fn loss_row(loss: &Loss) -> Vec<String> {
         Lost::Link(link) => format!("link {}", link_label(link)),
         Lost::Node(node) => format!("node {node}"),
     };
-    let lasts = match loss.reserves_last_s {
+    vec![lost, ratio(loss.supply, loss.supply_error), in_words(loss.reserves_last_s)]
+}
+
+pub(crate) fn in_words(seconds: f64) -> String {
+    match seconds {
         seconds @ ..120.0 => format!("{seconds:.0} s"),
         seconds @ ..7200.0 => format!("{:.0} min", seconds / 60.0),
         seconds => format!("{:.1} h", seconds / 3600.0),
-    };
-    vec![lost, ratio(loss.supply, loss.supply_error), lasts]
+    }
 }
 
 fn upgrade_row(upgrade: &Upgrade) -> Vec<String> {

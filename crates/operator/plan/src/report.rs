@@ -4,6 +4,7 @@ use keybraid_model::{Exposure, GuaranteeReport, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::bursts::RareBursts;
 use crate::explain::explain;
 use crate::flow::{Flow, Solution};
 use crate::losses::{self, Part};
@@ -32,6 +33,7 @@ pub struct Plan<'a> {
     pub links: usize,
     pub reserve_s: f64,
     pub phases: Vec<PhasePlan<'a>>,
+    pub rare_bursts: Vec<RareBursts<'a>>,
     /// `None` if no site has a standby.
     pub exposure: Option<Exposure>,
     pub guarantees: GuaranteeReport,
@@ -149,6 +151,7 @@ impl<'a> Plan<'a> {
             links,
             reserve_s: options.reserve_s,
             phases: plans.collect(),
+            rare_bursts: RareBursts::all(scenario, options.reserve_s),
             exposure: network.exposure(),
             guarantees: GuaranteeReport::new(
                 &network.topology(),

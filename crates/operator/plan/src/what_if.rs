@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use keybraid_core::{LinkEnds, NodeId};
 use rayon::prelude::*;
 
 use crate::flow::{Bound, Flow, Need, Routing, Solution};
@@ -39,23 +40,29 @@ pub(crate) fn upgrades(flow: &Flow, solution: &Solution) -> Vec<(usize, Bound)> 
 ///
 /// Such a flow is always one share on each of two disjoint paths, and the rest on any path.
 pub(crate) fn with_second_path(phase: &Phase) -> (Bound, u32) {
+    let demands = Vec::from_iter(phase.entries().flat_map(|traffic| phase.demands(traffic)));
+    let (bound, lone) = braided(&phase.capacities, &demands);
+    let lone_pairs =
+        phase.entries().filter(|traffic| phase.needs_any(traffic, &lone)).map(|traffic| traffic.pairs);
+    (bound, lone_pairs.sum())
+}
+
+/// The [`bound`](crate::bound) when one byte in 32 of each key takes another path, wherever there is one.
+pub fn bound_with_second_lanes(links: &[(LinkEnds, f64)], demands: &[(NodeId, NodeId, f64)]) -> Bound {
+    let demands = demands.iter().map(|&(from, to, rate)| (Need::new(from, to, Routing::Path), rate));
+    braided(links, &Vec::from_iter(demands)).0
+}
+
+/// Also returns the needs that have only one path.
+fn braided(links: &[(LinkEnds, f64)], demands: &[(Need, f64)]) -> (Bound, BTreeSet<Need>) {
     let second = |need| Need { routing: Routing::LinkDisjoint, ..need };
-    let plain = || phase.entries().filter(|traffic| !traffic.shielded);
-    let probe = Flow::new(
-        &phase.capacities,
-        plain().flat_map(|traffic| phase.demands(traffic)).map(|(need, _)| (second(need), 1.0)),
-    );
-    let lone: BTreeSet<Need> = probe.stranded().collect();
-    let demands = phase.entries().flat_map(|traffic| phase.demands(traffic)).flat_map(|(need, rate)| {
-        let share = if need.routing == Routing::NodeDisjoint || lone.contains(&second(need)) {
-            0.0
-        } else {
-            SECOND_PATH_SHARE
-        };
+    let plain = demands.iter().filter(|(need, _)| need.routing == Routing::Path);
+    let probe = Flow::new(links, plain.map(|(need, _)| (second(*need), 1.0)));
+    let lone = BTreeSet::from_iter(probe.stranded().map(|need| Need { routing: Routing::Path, ..need }));
+    let demands = demands.iter().flat_map(|&(need, rate)| {
+        let share =
+            if need.routing == Routing::Path && !lone.contains(&need) { SECOND_PATH_SHARE } else { 0.0 };
         [(need, rate * (1.0 - 2.0 * share)), (second(need), rate * share)]
     });
-    let lone_pairs = plain()
-        .filter(|traffic| phase.demands(traffic).iter().any(|(need, _)| lone.contains(&second(*need))))
-        .map(|traffic| traffic.pairs);
-    (Flow::new(&phase.capacities, demands).solve().bound, lone_pairs.sum())
+    (Flow::new(links, demands).solve().bound, lone)
 }

@@ -130,3 +130,23 @@ fn keys_within_a_site_take_two_pads_even_if_it_has_a_standby() {
     within.network.nodes[0].standby = true;
     assert_eq!(supplies(&within), ["0 0.800"]);
 }
+
+#[test]
+fn a_satellite_counts_at_its_mean_rate_and_its_first_pass_is_awaited() {
+    let network = "node = [{ name = 'a' }, { name = 'b' }]\nlink = [{ ends = ['a', 'b'], kbps = 0.096, burst_s = 10800 }]";
+    let text = "head_start_s = 3600\nduration_s = 86400\ntraffic = [{ from = 'a', to = 'b', pairs = 1, rekey_hz = 0.25 }]";
+    let scenario = Scenario::parse_on(Network::parse(network, "network").unwrap(), text).unwrap();
+    assert_eq!(supplies(&scenario), ["0 1.500"]);
+    let text = Plan::new(&scenario, OPTIONS).text();
+    assert!(text.contains("gives 130 kB every 3.0 h, and its reserve holds 3.1 of those."), "{text}");
+    assert!(text.contains("may carry nothing for the first 2.0 h"), "{text}");
+}
+
+#[test]
+fn second_lanes_take_a_32nd_of_each_key_the_long_way_round() {
+    let ends = |a, b| keybraid_core::LinkEnds::new(keybraid_core::NodeId(a), keybraid_core::NodeId(b));
+    let links = [(ends(0, 1), 100.0), (ends(0, 2), 1.0), (ends(1, 2), 1.0)];
+    let demands = [(ends(0, 1).leader, ends(0, 1).follower, 1.0)];
+    let both = [bound(&links, &demands), keybraid_plan::bound_with_second_lanes(&links, &demands)];
+    assert_eq!(both.map(|it| it.lower.round()), [101.0, 32.0]);
+}

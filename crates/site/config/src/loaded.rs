@@ -299,7 +299,7 @@ impl Loaded {
         let old = &self.core.topology;
         let is_retired = |link: &LinkSpec| {
             let ends = [link.ends.leader, link.ends.follower].map(|end| self.name(end).to_owned());
-            self.revoked.has_retired(&MapLink { ends, kbps: 0.0, generation: link.generation })
+            self.revoked.has_retired(&MapLink { ends, generation: link.generation, ..MapLink::default() })
         };
         if self.revoked.withdrawn != self.listed.withdrawn && old.links().iter().any(is_retired) {
             let links = old.links().iter().filter(|link| !is_retired(link)).cloned();
@@ -521,7 +521,7 @@ impl Loaded {
         self.check_devices_but(|DeviceSettings { peer, generation, .. }| {
             let ends = [self.name(self.core.id).to_owned(), peer.clone()];
             self.revoked.nodes.contains(peer)
-                || self.revoked.has_retired(&MapLink { ends, kbps: 0.0, generation: *generation })
+                || self.revoked.has_retired(&MapLink { ends, generation: *generation, ..MapLink::default() })
         })
     }
 

@@ -123,10 +123,13 @@ impl MapNode {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MapLink {
     pub ends: [String; 2],
     pub kbps: f64,
+    /// The seconds between its bursts, if they are rare.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub burst_s: Option<f64>,
     /// Changes whenever a device leaves the link. Nodes then erase all the key that came from it or crossed it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub generation: u32,
@@ -208,7 +211,7 @@ impl NetworkMap {
         };
         let mut seen = HashSet::new();
         let mut links = Vec::with_capacity(self.links.len());
-        for MapLink { ends: [a, b], kbps, generation } in &self.links {
+        for MapLink { ends: [a, b], kbps, burst_s, generation } in &self.links {
             let ends = LinkEnds::new(in_service(a)?, in_service(b)?);
             ensure!(a != b, "a link joins {a:?} to itself");
             ensure!(seen.insert(ends), "{a:?} and {b:?} have two links");
@@ -216,6 +219,7 @@ impl NetworkMap {
             links.push(LinkSpec {
                 ends,
                 bytes_per_s: (kbps * 125.0).round().max(1.0) as u32,
+                burst_s: burst_s.unwrap_or(0.0).round() as u32,
                 generation: *generation,
             });
         }

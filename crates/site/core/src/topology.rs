@@ -7,15 +7,28 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use areas::{Area, Areas};
 
-use crate::{Guarantees, LinkEnds, NodeId};
+use crate::{Guarantees, LinkEnds, Micros, NodeId, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkSpec {
     pub ends: LinkEnds,
     /// The nominal rate. It sizes pools and floors; routing follows the key really left.
     pub bytes_per_s: u32,
+    /// The seconds between its bursts, if they are too rare to be learnt in time, as a satellite's are. Otherwise 0.
+    pub burst_s: u32,
     /// Changes whenever a device leaves the link. No key is used that came from an earlier one.
     pub generation: u32,
+}
+
+impl LinkSpec {
+    /// The most bytes that its reserve holds.
+    pub fn reserve_limit(&self, limits: &crate::Limits) -> u64 {
+        crate::policy::pools::reserve_limit(self, limits)
+    }
+
+    pub(crate) fn stated_period(&self) -> Option<Micros> {
+        (self.burst_s > 0).then(|| Micros::from(self.burst_s) * SECOND)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -99,6 +99,9 @@ pub enum Change {
         /// How far a simulated rate wanders, as a share of the mean
         #[arg(long, default_value_t = 0.0)]
         swing: f64,
+        /// The seconds between its bursts, if they are rare, as a satellite's passes are
+        #[arg(long, value_name = "SECONDS")]
+        burst_s: Option<f64>,
         /// A TOML file with the keys of a link's `device` table [default: a simulated link]
         #[arg(long, value_name = "FILE")]
         device: Option<PathBuf>,
@@ -332,10 +335,10 @@ pub(super) fn edit(
         Change::Guarantee { master, slave, bits_per_s } => deployment.guarantee([master, slave], bits_per_s),
         Change::Uncap { name } => deployment.cap(&name, None),
         Change::Unrestrict { name } => deployment.restrict(&name, None),
-        Change::AddLink { a, b, kbps, swing, device } => {
+        Change::AddLink { a, b, kbps, swing, burst_s, device } => {
             let ends = [deployment.node_id(&a)?, deployment.node_id(&b)?];
             let device = device.as_deref().map(Device::load).transpose()?;
-            deployment.add_link(&Link { ends, kbps, swing, device, parts: Vec::new() })
+            deployment.add_link(&Link { ends, kbps, swing, burst_s, device, parts: Vec::new() })
         }
         Change::RetireLink { a, b } => {
             deployment.withdraw_link(deployment.node_id(&a)?, deployment.node_id(&b)?)

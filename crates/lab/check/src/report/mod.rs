@@ -40,6 +40,8 @@ pub struct Report {
     pub link_bits: LinkBits,
     /// `None` without the link simulator's record.
     pub bound_share: Option<f64>,
+    /// Of a bound that also has one byte in 32 take another path. `None` on a very large network.
+    pub bound_share_with_second_lanes: Option<f64>,
     /// `None` if no rekey needed a link.
     pub margin: Option<Margin>,
     pub faults: Vec<FaultReport>,

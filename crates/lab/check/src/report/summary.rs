@@ -91,7 +91,16 @@ impl Report {
             if self.rekeys.served == self.rekeys.asked { "" } else { " (not every rekey was served)" };
         let share =
             |share: f64| format!("served {:.1}% of the most that any routing could{caveat}", 100.0 * share);
-        add("Bound", self.bound_share.map(share).into_iter().collect());
+        let with_lanes =
+            |share: f64| format!("{:.1}% of the most that one with second lanes could", 100.0 * share);
+        add(
+            "Bound",
+            self.bound_share
+                .map(share)
+                .into_iter()
+                .chain(self.bound_share_with_second_lanes.map(with_lanes))
+                .collect(),
+        );
         add("Margin", self.margin.map(margin_line).into_iter().collect());
         add(
             "Faults",

@@ -27,7 +27,7 @@ pub(super) fn shed(
     solver: &mut Solver,
     shortage: &ShortageReport,
 ) {
-    let least = ((WINDOW_S + 2.0 * scenario.burst_s) / books.step_s).ceil() as usize;
+    let least = ((WINDOW_S + 2.0 * scenario.longest_burst_s()) / books.step_s).ceil() as usize;
     for time_s in steady_times(scenario, shortage.shares_from_s..shortage.to_s) {
         let steps = (time_s.start / books.step_s).ceil() as usize..(time_s.end / books.step_s) as usize;
         let windows = steps.len() / least;

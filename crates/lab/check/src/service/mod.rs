@@ -207,7 +207,8 @@ impl Service {
         let findings = supply.map(|supply| {
             let books = Books::new(scenario, supply, &self.traffic, self.sites.len(), outages);
             let mut solver = self.sites.solver(&scenario.network);
-            let mut judge = Judge::new(&books, &mut solver, scenario.burst_s, &self.pairs, &mut self.keyless);
+            let mut judge =
+                Judge::new(&books, &mut solver, scenario.longest_burst_s(), &self.pairs, &mut self.keyless);
             let (margin, shortages) = (judge.margin(), judge.shed(&self.sites));
             let reports = measures::reports(self, &scenario.network, &books, &mut solver, &shortages);
             for report in &reports {
@@ -287,14 +288,17 @@ impl Service {
     }
 
     /// 1/λ, where λ is the largest multiple of the key served that `generated` could have carried.
-    pub fn bound_share(&self, generated: &[(LinkEnds, f64)]) -> f64 {
+    pub fn bound_share(&self, generated: &[(LinkEnds, f64)], bound: Solve) -> f64 {
         let got = |at: usize| self.traffic.rows().map(|(_, row)| row[at].got_bits as f64).sum();
         let served =
             self.sites.iter().enumerate().map(|(at, sites)| (sites.source, sites.destination, got(at)));
         // Where the bound is approximate, its upper end gives the lower share.
-        1.0 / keybraid_plan::bound(generated, &served.collect::<Vec<_>>()).upper
+        1.0 / bound(generated, &served.collect::<Vec<_>>()).upper
     }
 }
+
+type Solve =
+    fn(&[(LinkEnds, f64)], &[(keybraid_core::NodeId, keybraid_core::NodeId, f64)]) -> keybraid_plan::Bound;
 
 /// The places of each class's pairs of sites, the highest class first.
 fn by_class(sites: &SitePairs) -> [Vec<usize>; 4] {

@@ -26,7 +26,7 @@ pub(super) fn unshed(
         return;
     }
     for time_s in steady_times(scenario, shortage.shares_from_s..shortage.to_s) {
-        let settled = 1.0 - (SETTLING_S + scenario.burst_s) / (time_s.end - time_s.start);
+        let settled = 1.0 - (SETTLING_S + scenario.longest_burst_s()) / (time_s.end - time_s.start);
         let steps = (time_s.start / books.step_s).ceil() as usize..(time_s.end / books.step_s) as usize;
         if settled <= 0.0 || steps.is_empty() {
             continue;

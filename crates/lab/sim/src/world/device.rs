@@ -117,7 +117,8 @@ struct Stored {
 impl Device {
     pub fn new(scenario: &Scenario, index: usize) -> Self {
         let link = &scenario.network.links[index];
-        let store_bytes = link.bits_per_s() / 8.0 * STORE_S.max(8.0 * scenario.burst_s);
+        let store_bytes =
+            link.bits_per_s() / 8.0 * STORE_S.max(8.0 * link.burst_s.unwrap_or(scenario.burst_s));
         Self {
             habits: DeviceHabits::default(),
             sizes: scenario.devices,

@@ -115,3 +115,17 @@ fn sites_that_seldom_ask_are_served_in_a_rush() {
     let slow = &report.kinds[&Kind::NearSlow];
     assert!(100 * slow.refused <= slow.asked, "under 99%\n{report}");
 }
+
+/// P212. Between bursts the greedy have had less than the modest, who must not yield to them for that.
+#[test]
+fn a_modest_pair_of_a_greedy_stock_is_served_between_bursts() {
+    let traffic = "{ from = 'a', to = 'c', pairs = 2, rekey_hz = 0.2 }, { from = 'a', to = 'c', pairs = 15, rekey_hz = 5 }";
+    let network = Network::parse(&NETWORK.replace("30", "5").replace("20", "5"), "network.toml").unwrap();
+    let text = format!("burst_s = 20\nhead_start_s = 40\nduration_s = 600\ntraffic = [{traffic}]");
+    let report =
+        simulate(&Scenario::parse_on(network, &text).unwrap(), Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty() && report.rekeys.shed > 20_000, "{report}");
+    for share in report.shortages.iter().flat_map(|shortage| &shortage.application_shares) {
+        assert!(share.pair >= Some(2) || share.fraction >= 0.99, "{share:?}");
+    }
+}

@@ -37,8 +37,10 @@ fn both_ends_get_the_same_key_at_every_size_and_in_batches() {
 
 #[test]
 fn the_first_rekey_after_a_cold_start_is_served_or_promptly_refused() {
+    // The links' first blocks hold one small key, and not a large one.
+    Net::cold(THREE_PATHS, Limits::default()).rekey(&Pair::a_to_b());
     let (mut net, pair) = (Net::cold(THREE_PATHS, Limits::default()), Pair::a_to_b());
-    assert!(refusal(&net.ask(&pair)).is_some());
+    assert!(refusal(&net.ask(&pair.clone().with(|it| it.key_bytes = 1024))).is_some());
     net.within(2 * SECOND, |net| net.try_rekey(&pair).is_ok());
 }
 

@@ -207,7 +207,7 @@ impl Deployment {
                     let rates =
                         |link: &Link| Vec::from_iter(link.parts().iter().map(|part| (part.kbps, part.swing)));
                     // A sum of several devices' rates may be rounded differently.
-                    if (old.kbps - link.kbps).abs() > 1e-9 * link.kbps {
+                    if (old.kbps - link.kbps).abs() > 1e-9 * link.kbps || old.burst_s != link.burst_s {
                         self.set_rates(&link)?;
                     } else if link.device.is_none() && rates(&old) != rates(&link) {
                         self.set_rates(&link)?;

@@ -70,7 +70,7 @@ impl Deployment {
                 simulated.entry(sorted(&link.ends)).or_default().insert(link.number, link);
             }
         }
-        let link = |MapLink { ends: names, kbps, .. }: &MapLink| {
+        let link = |MapLink { ends: names, kbps, burst_s, .. }: &MapLink| {
             let (a, b) = (self.node_id(&names[0])?, self.node_id(&names[1])?);
             let mut parts: Vec<Link> = match simulated.get(&sorted(names)) {
                 Some(parts) => {
@@ -84,11 +84,12 @@ impl Deployment {
                     devices.into_iter().map(|device| Link { device: Some(device), ..plain.clone() }).collect()
                 }
             };
+            parts.iter_mut().for_each(|part| part.burst_s = *burst_s);
             let first = parts.first().cloned().unwrap_or(Link::simulated(a, b, *kbps, 0.0));
             if parts.len() == 1 {
                 parts.clear();
             }
-            Ok(Link { kbps: *kbps, parts, ..first })
+            Ok(Link { kbps: *kbps, burst_s: *burst_s, parts, ..first })
         };
         self.map.links.iter().map(link).collect()
     }

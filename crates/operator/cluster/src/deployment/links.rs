@@ -47,13 +47,19 @@ impl Deployment {
         }
         let place = self.map.links.iter().position(|known| ends.iter().all(|end| known.ends.contains(end)));
         let place = place.filter(|_| ends[0] != ends[1]).unwrap_or(self.map.links.len());
+        let burst_s = self.checked_burst_s(link)?;
+        ensure!(
+            self.map.links.get(place).is_none_or(|known| known.burst_s == burst_s),
+            keybraid_model::MIXED_BURSTS
+        );
         let devices = match &link.device {
             Some(device) => {
                 [self.real_device(link, device, number, 0)?, self.real_device(link, device, number, 1)?]
             }
             None => {
                 let (kbps, swing, index) = (link.kbps, link.swing, Some(place as u64));
-                let url = self.simulate(LinkConfig { ends: ends.clone(), kbps, swing, index, number })?;
+                let url =
+                    self.simulate(LinkConfig { ends: ends.clone(), kbps, swing, burst_s, index, number })?;
                 [1, 0].map(|far| DeviceSettings {
                     peer: ends[far].clone(),
                     number,
@@ -67,9 +73,18 @@ impl Deployment {
         }
         match self.map.links.get_mut(place) {
             Some(known) => known.kbps += link.kbps,
-            None => self.map.links.push(MapLink { ends, kbps: link.kbps, generation }),
+            None => self.map.links.push(MapLink { ends, kbps: link.kbps, burst_s, generation }),
         }
         Ok(())
+    }
+
+    /// Release 0.4.0's command could not rewrite a map that has one.
+    pub(super) fn checked_burst_s(&self, link: &Link) -> Result<Option<f64>> {
+        ensure!(
+            link.burst_s.is_none() || self.map.formats.allows(keybraid_core::wire::AFTER_0_4),
+            "a link can have `burst_s` only after `admin finalise`"
+        );
+        Ok(link.burst_s)
     }
 
     pub fn retire_link(&mut self, a: NodeId, b: NodeId) -> Result<()> {

@@ -84,13 +84,16 @@ impl Deployment {
     pub(super) fn set_rates(&mut self, link: &Link) -> Result<()> {
         let ends = link.ends.map(|end| self.name(end).to_owned());
         let is_it = |others: &[String; 2]| others.iter().all(|other| ends.contains(other));
-        self.map.links.iter_mut().filter(|known| is_it(&known.ends)).for_each(|known| known.kbps = link.kbps);
+        let burst_s = self.checked_burst_s(link)?;
+        for known in self.map.links.iter_mut().filter(|known| is_it(&known.ends)) {
+            (known.kbps, known.burst_s) = (link.kbps, burst_s);
+        }
         for host in self.inventory.simulators.keys().cloned().collect::<Vec<_>>() {
             for simulated in
                 self.simulator(&host)?.links.iter_mut().filter(|simulated| is_it(&simulated.ends))
             {
                 if let Some(part) = link.parts().get(usize::from(simulated.number)) {
-                    (simulated.kbps, simulated.swing) = (part.kbps, part.swing);
+                    (simulated.kbps, simulated.swing, simulated.burst_s) = (part.kbps, part.swing, burst_s);
                 }
             }
         }

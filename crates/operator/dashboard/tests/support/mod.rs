@@ -170,7 +170,8 @@ impl Source for Ring {
         let has_cities = self.state.lock().unwrap().has_cities;
         let meshed = (0..self.names.len()).filter(|id| has_cities && id % 100 < 88);
         let pairs = pairs.chain(meshed.map(|id| (&self.names[id], &self.names[id + 2])));
-        let links = pairs.map(|(a, b)| MapLink { ends: [a.clone(), b.clone()], kbps: 10.0, generation: 0 });
+        let links =
+            pairs.map(|(a, b)| MapLink { ends: [a.clone(), b.clone()], kbps: 10.0, ..MapLink::default() });
         Ok(NetworkMap {
             name: "ring".into(),
             nodes: nodes.collect(),

@@ -327,7 +327,7 @@ mod tests {
     /// Each link can book 5,600 bits a second.
     fn network(links: impl IntoIterator<Item = (u16, u16)>) -> Topology {
         let ends = BTreeSet::from_iter(links.into_iter().filter(|(a, b)| a != b).map(|(a, b)| link(a, b)));
-        let spec = |ends| LinkSpec { ends, bytes_per_s: 1000, generation: 0 };
+        let spec = |ends| LinkSpec { ends, bytes_per_s: 1000, burst_s: 0, generation: 0 };
         Topology::new(ends.into_iter().map(spec).collect(), BTreeSet::new())
     }
 

@@ -101,8 +101,12 @@ mod tests {
     #[test]
     fn tiny_prices_still_choose_the_path_after_a_penalty() {
         let links = [(0, 1, 1.0), (1, 2, 9e-20), (2, 4, 9e-20), (1, 3, 1e-20), (3, 4, 1e-20)];
-        let spec =
-            |(a, b, _)| LinkSpec { ends: LinkEnds::new(NodeId(a), NodeId(b)), bytes_per_s: 1, generation: 0 };
+        let spec = |(a, b, _)| LinkSpec {
+            ends: LinkEnds::new(NodeId(a), NodeId(b)),
+            bytes_per_s: 1,
+            burst_s: 0,
+            generation: 0,
+        };
         let topology = Topology::new(links.map(spec).into(), BTreeSet::new());
         let path = cheapest(&topology, NodeId(0), NodeId(4), |hop: Hop| Some(links[hop.link].2));
         assert_eq!(path.unwrap(), [0, 1, 3, 4].map(NodeId));
@@ -119,7 +123,7 @@ mod tests {
             let edges: Vec<_> = edges.into_iter().map(|((a, b), cost)| (LinkEnds::new(NodeId(a), NodeId(b)), cost)).collect();
             let edges: std::collections::BTreeMap<_, _> = edges.into_iter().filter(|(ends, _)| ends.leader != ends.follower).collect();
             let costs: Vec<f64> = edges.values().map(|cost| f64::from(*cost).powi(2)).collect();
-            let topology = Topology::new(edges.keys().map(|&ends| LinkSpec { ends, bytes_per_s: 1, generation: 0 }).collect(), BTreeSet::new());
+            let topology = Topology::new(edges.keys().map(|&ends| LinkSpec { ends, bytes_per_s: 1, burst_s: 0, generation: 0 }).collect(), BTreeSet::new());
             let (from, to) = (NodeId(0), NodeId(8));
             let cost = |hop: Hop| Some(costs[hop.link]);
             let Some(first) = cheapest(&topology, from, to, cost) else { return Ok(()) };

@@ -9,6 +9,8 @@ const SECONDS_IN_HAND: f64 = 2.0;
 /// Bounds on memory, for fast links.
 const MAX_TARGET: u32 = 4 << 20;
 const MAX_RESERVE: u64 = 16 << 20;
+/// A reserve also has room for so many rare bursts: the one in use, and enough to outlast two that clouds spoil.
+const BURSTS_KEPT: u64 = 3;
 const MAX_DRAW: u32 = 1 << 20;
 /// Each draw costs a request to the device at both ends, and a sync.
 const MIN_DRAW_PAUSE: Micros = 100 * MILLISECOND;
@@ -40,7 +42,8 @@ pub(crate) fn working_target(link: &LinkSpec, sending: f64) -> u32 {
 }
 
 pub(crate) fn reserve_limit(link: &LinkSpec, limits: &Limits) -> u64 {
-    u64::from(link.bytes_per_s).saturating_mul(limits.reserve_s.max(10)).min(MAX_RESERVE)
+    let seconds = limits.reserve_s.max(10).saturating_add(BURSTS_KEPT * u64::from(link.burst_s));
+    u64::from(link.bytes_per_s).saturating_mul(seconds).min(MAX_RESERVE)
 }
 
 /// The top of a reserve, which holds key that would soon be thrown away. Keys are spread on that.
@@ -102,7 +105,12 @@ mod tests {
 
     #[test]
     fn a_devices_backlog_refills_a_low_reserve_at_once_a_high_one_slowly_and_never_its_surplus() {
-        let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 1000, generation: 0 };
+        let link = LinkSpec {
+            ends: LinkEnds::new(NodeId(0), NodeId(1)),
+            bytes_per_s: 1000,
+            burst_s: 0,
+            generation: 0,
+        };
         let limits = Limits::default();
         let start = surplus(&link, &limits).start as u32;
         assert_eq!(appetite(&link, &limits, start, 0, 0, 0).max_bytes, 2000);

@@ -27,6 +27,11 @@ impl Recovery {
         self.outflow.total(now) < IDLE_AT * self.inflow.total(now)
     }
 
+    /// Keys that were lost with a disk may take the link's last byte, and what they take is no sign of a shortage.
+    pub fn on_restoring(&mut self) {
+        (self.is_over, self.short_for) = (false, 0);
+    }
+
     /// Returns whether the link is recovering. `open_s` is what normal stocks may draw on.
     pub fn review(&mut self, now: Micros, passed: Micros, open_s: f32, expects_key: bool) -> bool {
         if open_s >= RECOVERED_S {

@@ -71,7 +71,8 @@ mod tests {
     fn it_names_the_emptiest_link_of_each_path_and_none_that_leads_elsewhere() {
         let links = [(0, 1, 90), (1, 3, 2), (0, 2, 1), (2, 3, 80), (0, 4, 0)];
         let ends = |(a, b, _): (u16, u16, u64)| LinkEnds { leader: NodeId(a), follower: NodeId(b) };
-        let specs = links.map(|link| LinkSpec { ends: ends(link), bytes_per_s: 1, generation: 0 });
+        let specs =
+            links.map(|link| LinkSpec { ends: ends(link), bytes_per_s: 1, burst_s: 0, generation: 0 });
         let topology = Topology::new(specs.into(), BTreeSet::new());
         let held =
             |index: usize| links.iter().find(|it| ends(**it) == topology.links()[index].ends).unwrap().2;

@@ -139,7 +139,7 @@ pub(crate) mod tests {
     }
 
     fn map(links: impl Iterator<Item = (u16, u16)>) -> Topology {
-        let spec = |(a, b)| LinkSpec { ends: ends(a, b), bytes_per_s: 4000, generation: 0 };
+        let spec = |(a, b)| LinkSpec { ends: ends(a, b), bytes_per_s: 4000, burst_s: 0, generation: 0 };
         Topology::new(links.map(spec).collect(), BTreeSet::new())
     }
 

@@ -81,16 +81,15 @@ fn a_backlog_that_was_collected_during_a_partition_is_finished_in_steps() {
     }
 }
 
-/// The disk goes at each point between two draws from the devices.
+/// P260. The disk goes at each point between two draws from the devices.
 #[test]
-fn service_would_be_back_within_a_second_however_little_the_devices_hold() {
+fn service_is_back_within_a_second_however_little_the_devices_hold() {
     let last_refusals = (0..20).map(|step| {
         let mut net = diamond();
         refusals_in(&mut net, 30 * SECOND + step * 100 * MILLISECOND);
         net.restart(&[FAR], DiskFate::Empty);
         refusals_in(&mut net, 2 * SECOND).pop()
     });
-    keybraid_bugs::open_bug("P260", "refused until", || {
-        last_refusals.flatten().for_each(|ms| assert!(ms < 1000, "refused until {ms} ms"))
-    });
+    let last_refusals = Vec::from_iter(last_refusals.flatten());
+    assert!(last_refusals.iter().all(|ms| *ms < 1000), "refused until {last_refusals:?} ms");
 }

@@ -26,6 +26,8 @@ pub(super) struct Cadence {
     period: Option<Micros>,
     /// The other end's, which stands in until then.
     pub recalled_period: Option<Micros>,
+    /// The map's, which outranks both.
+    pub stated_period: Option<Micros>,
     /// The longest recent wait, whatever it brought.
     usual_gap: Micros,
     /// The link is full, and leaves a sound device's key where it is.
@@ -126,11 +128,11 @@ impl Cadence {
     }
 
     pub fn period(&self) -> Option<Micros> {
-        self.period.or(self.recalled_period)
+        self.stated_period.or(self.period).or(self.recalled_period)
     }
 
     fn longest_likely_gap(&self) -> Micros {
-        self.usual_gap * 5 / 2
+        self.stated_period.unwrap_or(self.usual_gap) * 5 / 2
     }
 }
 

@@ -263,6 +263,10 @@ impl Devices {
         self.by_number.retain(|_, device| now < device.last_answer + REMOVED_AFTER);
     }
 
+    pub fn expect_bursts(&mut self, period: Option<Micros>) {
+        self.all().for_each(|it| (it.confirmed.stated_period, it.made.stated_period) = (period, period));
+    }
+
     pub fn on_far_store(&mut self, number: u8, store: FarStore) {
         self.far_stores.insert(number, store);
         self.get(number).into_iter().for_each(|device| device.far = store);

@@ -114,7 +114,8 @@ impl Link {
 
     /// Takes a new rate.
     pub fn respecify(&mut self, spec: LinkSpec) {
-        (self.spec, self.intake.spec) = (spec, spec);
+        self.spec = spec;
+        self.intake.respecify(spec);
     }
 
     /// Erases all the key of a link that has been retired, or that a device has left.

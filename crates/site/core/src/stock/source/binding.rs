@@ -1,6 +1,6 @@
 //! Turns stock into bound keys: for the requests that wait, and ahead of those to come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Source;
 use super::ready::ReadyKeys;
@@ -79,7 +79,16 @@ impl Source {
                 _ => None,
             };
             match refusal {
-                Some(refusal) => self.refuse(cx.env, cx.common, (order, rank), refusal),
+                Some(refusal) => {
+                    let tuning = cx.env.config.limits.tuning;
+                    if refusal == Refusal::Shortage
+                        && self.supply.demand.is_in_lasting_shortage(tuning, cx.env.now)
+                    {
+                        let between_bursts_s = cx.carrier.levels().longest_period() as f32 / SECOND as f32;
+                        self.fairness.on_lasting_shortage(cx.env.now, tuning.light_s + between_bursts_s);
+                    }
+                    self.refuse(cx.env, cx.common, (order, rank), refusal)
+                }
                 None => {
                     expected = expected.saturating_sub(bytes);
                     self.waiting.push_back((order, rank));
@@ -225,7 +234,12 @@ impl Source {
         let only_one_path = self.supply.second_path.is_given_up(cx.env.now) || self.is_pressed(cx.env);
         let keeps_single_path = self.keeps_single_path(cx.env.now, shared);
         let mut unclaimed_by_size = BTreeMap::new();
-        let provide = |(Order { request, .. }, _): &(Order, _)| {
+        let mut sizes_kept = BTreeSet::new();
+        let provide = |(Order { request, .. }, rank): &(Order, _)| {
+            // The first that must leave keys asks for those too.
+            let kept = self.fairness.kept_from(cx.env.now, *rank, request.key_bytes);
+            let is_first = kept > 0 && sizes_kept.insert(request.key_bytes);
+            let count = request.count + if is_first { kept } else { 0 };
             let is_picky = request.refuse_single_path && keeps_single_path;
             let unclaimed =
                 unclaimed_by_size.entry((request.key_bytes, is_picky)).or_insert_with(|| match is_picky {
@@ -234,8 +248,8 @@ impl Source {
                     }
                     false => self.ready.count(request.key_bytes),
                 });
-            let lacking = request.count.saturating_sub(*unclaimed);
-            *unclaimed = unclaimed.saturating_sub(request.count);
+            let lacking = count.saturating_sub(*unclaimed);
+            *unclaimed = unclaimed.saturating_sub(count);
             let allow_single = only_one_path && !request.refuse_single_path;
             if lacking > 0
                 && is_in_step

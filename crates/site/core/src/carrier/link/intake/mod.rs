@@ -56,6 +56,11 @@ impl Intake {
         }
     }
 
+    pub fn respecify(&mut self, spec: LinkSpec) {
+        (self.spec, self.cadence.stated_period) = (spec, spec.stated_period());
+        self.devices.expect_bursts(spec.stated_period());
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.leading.values().any(Leading::awaits_disk)
             || self.following.values().any(Following::awaits_disk)
@@ -89,6 +94,7 @@ impl Intake {
             self.cadence.on_empty_draw(env.now);
         }
         self.devices.on_drawn(env.now, device, keys, self.spec.bytes_per_s);
+        self.devices.expect_bursts(self.spec.stated_period());
         self.alarm(env, AlarmKind::Eavesdropping, self.devices.is_any_eavesdropped());
     }
 
