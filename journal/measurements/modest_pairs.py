@@ -109,7 +109,9 @@ if __name__ == "__main__":
     runs = [(case, int(seed)) for case in cases.split(",") for seed in seeds.split(",")]
     with ThreadPoolExecutor(4) as pool:
         for line in pool.map(
-            lambda it: run(keybraid, Path(directory) / f"{it[0]}-{it[1]}", *it, tuned),
+            lambda it: run(
+                keybraid, Path(directory) / f"{it[0]}-{it[1]}", it[0], it[1], tuned
+            ),
             runs,
         ):
             print(line, flush=True)

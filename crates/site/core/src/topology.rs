@@ -21,11 +21,6 @@ pub struct LinkSpec {
 }
 
 impl LinkSpec {
-    /// The most bytes that its reserve holds.
-    pub fn reserve_limit(&self, limits: &crate::Limits) -> u64 {
-        crate::policy::pools::reserve_limit(self, limits)
-    }
-
     pub(crate) fn stated_period(&self) -> Option<Micros> {
         (self.burst_s > 0).then(|| Micros::from(self.burst_s) * SECOND)
     }

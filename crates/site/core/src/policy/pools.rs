@@ -46,6 +46,13 @@ pub(crate) fn reserve_limit(link: &LinkSpec, limits: &Limits) -> u64 {
     u64::from(link.bytes_per_s).saturating_mul(seconds).min(MAX_RESERVE)
 }
 
+impl LinkSpec {
+    /// The most bytes that its reserve holds.
+    pub fn reserve_limit(&self, limits: &Limits) -> u64 {
+        reserve_limit(self, limits)
+    }
+}
+
 /// The top of a reserve, which holds key that would soon be thrown away. Keys are spread on that.
 pub(crate) fn surplus(link: &LinkSpec, limits: &Limits) -> Range<u64> {
     let limit = reserve_limit(link, limits);

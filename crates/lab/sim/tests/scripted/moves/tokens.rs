@@ -363,8 +363,9 @@ fn a_key_that_took_two_paths_has_no_mark_once_every_witness_of_that_is_lost() {
 
 #[test]
 fn a_key_that_took_one_path_is_marked_though_its_pair_has_since_come_to_refuse_that() {
-    for goes_back in [false, true] {
-        let (mut net, _, pair, first, copy) = move_to_a_spur();
+    for (goes_back, knew_terms) in [(false, false), (true, false), (true, true)] {
+        let (mut net, _, pair, first, early) = move_to_a_spur();
+        let copy = if knew_terms { net.back_up() } else { early };
         retry_over_one_path(&mut net, &pair, &first);
         restart_destination(&mut net, if goes_back { copy } else { DiskFate::Empty });
         let pair = pair.with(|it| it.refuse_single_path = true);
@@ -382,6 +383,21 @@ fn so_it_is_for_a_retry_back_at_its_source() {
     assert!(net.ask(&pair).unwrap().single_path);
     // The checker takes a pair's terms to be fixed, and would call that mark a violation.
     std::mem::forget(net);
+}
+
+/// L2125. Release 0.4.0 tells a destination of every key that its pair does not refuse one path.
+#[test]
+fn no_key_from_before_finalise_is_taken_for_one_on_laxer_terms() {
+    let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
+    set_protocol(&mut net, 5);
+    let first = net.ask(&pair).unwrap();
+    net.wait(5 * SECOND);
+    net.restart(&[B], DiskFate::Kept);
+    set_protocol(&mut net, keybraid_core::wire::AFTER_0_4);
+    relocate(&mut net, &mut Mover::default(), "master-0", A, R1);
+    net.wait(5 * SECOND);
+    let pair = pair.with(|it| it.refuse_single_path = true);
+    assert!(!net.collect_within(SECOND, &pair, &first).single_path);
 }
 
 /// L1310.

@@ -31,6 +31,8 @@ pub(crate) struct StoredKey {
     pub revoked: Revoked,
     /// Its master would not have taken it over one path.
     pub refuses_single_path: bool,
+    /// At its destination: it is known that the master would have. Release 0.4.0 left both of these false there.
+    pub allows_single_path: bool,
     pub wrap: Option<Box<Wrap>>,
     pub dropped: Option<Dropped>,
     pub promise: Promise,
@@ -94,19 +96,21 @@ impl Serialize for StoredKey {
             (key, tag_key, single_path, issued, stage.is_handed_over(), paths, revoked, stage.tokens());
         let tail =
             (refuses_single_path, wrap, stage.may_be_delivered(), dropped, promise, is_hybrid, is_untrailed);
-        (head, tail, self.shows_endings, self.is_unvouched, self.export, self.is_export).serialize(serializer)
+        let flags = u8::from(self.is_export) | u8::from(self.allows_single_path) << 1;
+        (head, tail, self.shows_endings, self.is_unvouched, self.export, flags).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for StoredKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (head, tail, shows_endings, is_unvouched, export, is_export) =
+        let (head, tail, shows_endings, is_unvouched, export, flags): (_, _, _, _, _, u8) =
             Deserialize::deserialize(deserializer)?;
+        let [is_export, allows_single_path] = [0, 1].map(|bit| flags >> bit & 1 == 1);
         let (key, tag_key, single_path, issued, is_handed_over, paths, revoked, read_under) = head;
         let (refuses_single_path, wrap, may_be_delivered, dropped, promise, is_hybrid, is_untrailed) = tail;
         let stage = Stage::of(may_be_delivered, is_handed_over, read_under);
         let head = Self { key, tag_key, single_path, issued, stage, paths, revoked, ..Self::default() };
-        let head = Self { shows_endings, is_unvouched, export, is_export, ..head };
+        let head = Self { shows_endings, is_unvouched, export, is_export, allows_single_path, ..head };
         Ok(Self { refuses_single_path, wrap, dropped, promise, is_hybrid, is_untrailed, ..head })
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use super::{Accounts, HeldKey, Issued, Ledger};
+use super::{Accounts, HeldKey, Issued, Ledger, StoredKey};
 use crate::env::Env;
 use crate::wire::{AFTER_0_4, KeyClaim, Place, StockId};
 use crate::{CollectRequest, KeyId, Micros, SECOND};
@@ -27,6 +27,14 @@ pub(super) struct Unowned {
     /// How far this round of questions has got, and when the next begins.
     asked_to: Option<Place>,
     next_round: Micros,
+}
+
+impl StoredKey {
+    /// Release 0.4.0 says of every key that its pair does not refuse one path.
+    fn learn_terms(&mut self, env: &Env, refuses_single_path: bool) {
+        self.refuses_single_path |= refuses_single_path;
+        self.allows_single_path = !self.refuses_single_path && env.config.topology.allows(AFTER_0_4);
+    }
 }
 
 impl Accounts {
@@ -88,7 +96,7 @@ impl Ledger {
         let Some(held) = held.filter(|_| master.len().max(slave.len()) <= MAX_NAME_BYTES) else { return };
         (held.stored.issued, held.stored.revoked) =
             (Some(Issued { id, master, slave, retry: None }), revoked);
-        held.stored.refuses_single_path = refuse_single_path;
+        held.stored.learn_terms(env, refuse_single_path);
         if held.stored.is_revoked(env) {
             account.first_expiry = 0;
         }
@@ -100,10 +108,11 @@ impl Ledger {
 
     /// A slave is about to be handed these keys, which names the owner of any whose source has yet to.
     pub fn learn_terms(&mut self, env: &Env, request: &CollectRequest) {
-        for untagged in request.ids.iter().filter(|_| request.refuse_single_path).map(|id| id.untagged()) {
+        for untagged in request.ids.iter().map(|id| id.untagged()) {
             let held =
                 self.accounts.locate(env.me(), untagged).and_then(|stock| self.get_mut(stock, untagged));
-            held.into_iter().for_each(|held| held.stored.refuses_single_path |= held.stored.issued.is_none());
+            let unowned = held.filter(|held| held.stored.issued.is_none());
+            unowned.into_iter().for_each(|held| held.stored.learn_terms(env, request.refuse_single_path));
         }
     }
 

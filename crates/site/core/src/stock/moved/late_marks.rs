@@ -43,11 +43,13 @@ impl Ledger {
     }
 }
 
-/// Whether the key may have been issued on terms that allowed one path. Release 0.4.0 tells no destination a key's terms.
-/// One that has come back with no owner has been judged by the node that sent it.
+/// Whether the key may have been issued on terms that allowed one path. One that has come back with no owner has been
+/// judged by the node that sent it.
 fn was_laxer(env: &Env, stock: StockId, HeldKey { stored, state, .. }: &HeldKey) -> bool {
-    env.config.topology.allows(AFTER_0_4)
-        && !stored.refuses_single_path
-        && !stock.grade.shielded
-        && (stored.issued.is_some() || *state == State::Loaded && stock.source != env.me())
+    let may_be = match (stock.source == env.me(), stored.issued.is_some()) {
+        (true, is_issued) => is_issued && !stored.refuses_single_path,
+        (false, true) => stored.allows_single_path,
+        (false, false) => *state == State::Loaded,
+    };
+    may_be && !stock.grade.shielded && env.config.topology.allows(AFTER_0_4)
 }

@@ -236,7 +236,9 @@ impl Restoring {
                 }
                 None if !is_awaited => {}
                 Some(stored) => {
-                    ledger.restore(env, shared.id, id, stored);
+                    let allows_single_path =
+                        ledger.get(shared.id, id).is_some_and(|it| it.stored.allows_single_path);
+                    ledger.restore(env, shared.id, id, StoredKey { allows_single_path, ..stored });
                     env.journal.hurry();
                 }
                 // Its tag key was hidden under a secret that this node no longer holds, so ask again.
