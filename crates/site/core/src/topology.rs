@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use areas::{Area, Areas};
 
-use crate::{Guarantees, LinkEnds, Micros, NodeId, SECOND};
+use crate::{Guarantees, LinkEnds, NodeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkSpec {
@@ -18,12 +18,6 @@ pub struct LinkSpec {
     pub burst_s: u32,
     /// Changes whenever a device leaves the link. No key is used that came from an earlier one.
     pub generation: u32,
-}
-
-impl LinkSpec {
-    pub(crate) fn stated_period(&self) -> Option<Micros> {
-        (self.burst_s > 0).then(|| Micros::from(self.burst_s) * SECOND)
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -47,6 +47,10 @@ pub(crate) fn reserve_limit(link: &LinkSpec, limits: &Limits) -> u64 {
 }
 
 impl LinkSpec {
+    pub(crate) fn stated_period(&self) -> Option<Micros> {
+        (self.burst_s > 0).then(|| Micros::from(self.burst_s) * SECOND)
+    }
+
     /// The most bytes that its reserve holds.
     pub fn reserve_limit(&self, limits: &Limits) -> u64 {
         reserve_limit(self, limits)
