@@ -89,6 +89,8 @@ impl Refuges {
 
     /// The same, with those that a recovery has moved.
     pub(crate) fn last_stamp(&self, home: NodeId) -> Option<u64> {
+        // Every poll asks, and even an empty range is allocated.
+        self.by_stamp.first()?;
         let (at, stamp, _) = self.by_stamp.range(..(home, u64::MAX, SmolStr::default())).next_back()?;
         (*at == home).then_some(*stamp)
     }

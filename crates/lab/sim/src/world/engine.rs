@@ -40,11 +40,15 @@ impl Turn {
         let began = (measures_cpu || cost == TurnCost::Timed).then(ThreadTime::now);
         let (mut counted, mut actions) = (0, Vec::new());
         let old_moves = machine.moves().clone();
+        let is_quiet = matches!(events[..], [Event::Node(keybraid_core::Input::Synced)])
+            && machine.can_hear_of_sync_later();
         for event in events {
             counted += event_nanos(node, &event);
             machine.handle(clock, event);
         }
-        machine.poll(clock, &mut actions);
+        if !is_quiet {
+            machine.poll(clock, &mut actions);
+        }
         let cpu = began.map_or(Duration::ZERO, |it| it.elapsed());
         let nanos = match cost {
             TurnCost::Free => 0,

@@ -103,6 +103,10 @@ impl Machine {
         let Parts { port, peer_table, recordings, recall, replaced, .. } = &mut self.parts;
         match (message, &mut self.state) {
             (RecorderMessage::Record { session, number, entry }, _) => {
+                // A session's beginning and the end of its copy bear on recoveries.
+                if number > 1 && entry.as_ref().is_some_and(|it| !it.ends_copy) {
+                    self.news.on_record();
+                }
                 recordings.on_record(port, from, session, number, entry)
             }
             (answer @ RecorderMessage::Recorded { .. }, State::Active(active)) => {

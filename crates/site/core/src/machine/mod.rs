@@ -17,6 +17,7 @@ mod inputs;
 mod lateness;
 mod leftovers;
 pub(crate) mod messages;
+mod news;
 mod parts;
 mod port;
 mod recovering;
@@ -63,6 +64,7 @@ pub struct Machine {
     takeovers: u64,
     /// When it next offers its [`leftovers`].
     next_offer: Micros,
+    news: news::News,
 }
 
 impl Machine {
@@ -120,12 +122,14 @@ impl Machine {
             covered_at: now.micros,
             takeovers: 0,
             next_offer: 0,
+            news: Default::default(),
         })
     }
 
     /// Takes one event. Call [`poll`](Self::poll) after one or several.
     pub fn handle(&mut self, now: Now, event: Event) {
         self.parts.port.set_time(now);
+        self.news.on_event(&event);
         let me = self.parts.port.me();
         match event {
             Event::Node(input) => self.on_input(input),
@@ -198,6 +202,30 @@ impl Machine {
     /// Runs due timers and appends everything that there is to do.
     pub fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         self.parts.port.set_time(now);
+        let is_for_all = self.news.take(now.micros >= self.parts.port.wake);
+        if is_for_all {
+            self.poll_own_parts();
+        }
+        let is_running = self.node().is_some();
+        let wants_records = self.parts.port.has_partner() || !is_running;
+        let Parts { port, disk, recordings, .. } = &mut self.parts;
+        recordings.poll(port, disk);
+        disk.poll(
+            port,
+            wants_records,
+            matches!(&self.state, State::Active(active) if active.is_committing()),
+        );
+        if is_for_all {
+            disk.prepare(port, is_running);
+            self.news.awaits_disk = disk.durable() < disk.written();
+            // A waiting machine must notice that what it was told has lapsed.
+            port.wake = port.wake.min(port.time() + PATIENCE).min(port.lateness.next_check(port.time()));
+        }
+        out.append(&mut port.out);
+    }
+
+    /// All but its service as a recorder, and the disk.
+    fn poll_own_parts(&mut self) {
         self.parts.port.wake = Micros::MAX;
         for input in self.parts.peer_table.poll(&mut self.parts.port) {
             self.give(input);
@@ -222,25 +250,27 @@ impl Machine {
         self.tell_of_disk();
         self.offer_leftovers();
         let is_running = self.node().is_some();
-        let wants_records = self.parts.port.has_partner() || !is_running;
-        let Parts { port, disk, peer_table, reach, replaced, recordings, .. } = &mut self.parts;
-        recordings.poll(port, disk);
+        let Parts { port, peer_table, reach, replaced, .. } = &mut self.parts;
         reach.poll(port, peer_table);
         replaced.poll(port, peer_table, is_running);
-        disk.poll(
-            port,
-            wants_records,
-            matches!(&self.state, State::Active(active) if active.is_committing()),
-        );
-        disk.prepare(port, is_running);
-        // A waiting machine must notice that what it was told has lapsed.
-        port.wake = port.wake.min(port.time() + PATIENCE).min(port.lateness.next_check(port.time()));
-        out.append(&mut port.out);
     }
 
     /// When to call [`poll`](Self::poll) again if no event comes first.
     pub fn wake_at(&self) -> Micros {
         self.parts.port.wake
+    }
+
+    /// Whether the end of the commit in flight need cause no poll of its own, since its replies also wait for a recorder
+    /// that is about to answer. The driver then gives [`Input::Synced`] first in its next turn, dated as it happened.
+    pub fn can_hear_of_sync_later(&self) -> bool {
+        let (State::Active(active), Parts { port, disk, .. }) = (&self.state, &self.parts) else {
+            return false;
+        };
+        let is_only_write = active.is_committing() && disk.written() == disk.durable() + 1;
+        is_only_write
+            && !port.has_partner()
+            && active.node.as_ref().is_some_and(|node| !node.wants_commit())
+            && active.recorder.is_about_to_answer(&self.parts)
     }
 
     /// Ends the process. Commit the batch after any that is outstanding.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use keybraid_core::{Denied, EndedWait, Input, Micros, Refusal, RequestId, RetryToken, Served};
+use keybraid_core::{Denied, EndedWait, Input, Micros, Progress, Refusal, RequestId, RetryToken, Served};
 use keybraid_history::timings::Stage;
 
 use super::handle::{Caller, EngineHandle, Event, KeyRequest};
@@ -80,8 +80,12 @@ impl Calls {
                 self.issued_bytes += served.keys.iter().map(|(_, key)| key.len() as u64).sum::<u64>();
             }
             let events = engine.events.clone();
-            let receipt = Receipt::new(&served, collects, retry, is_finalised, move |input| {
-                _ = events.send(Event::Input(input))
+            let receipt = Receipt::new(&served, collects, retry, is_finalised, move |input| match input {
+                // Nothing is stored or sent at once for it, and a call that depends on it brings a turn.
+                Input::Replied { progress: Progress::Written, .. } => {
+                    events.send_quietly(Event::Input(input))
+                }
+                _ => events.send(Event::Input(input)),
             });
             (served, Some(receipt))
         });
@@ -95,16 +99,17 @@ impl Calls {
 
 #[cfg(test)]
 mod tests {
-    use keybraid_core::{CollectRequest, IssueRequest, NodeId, Progress, WaitingFor};
+    use keybraid_core::{CollectRequest, IssueRequest, NodeId, WaitingFor};
     use keybraid_history::timings::Stages;
-    use tokio::sync::{mpsc, oneshot};
+    use tokio::sync::oneshot;
 
     use super::super::handle::Answer;
+    use super::super::inbox;
     use super::*;
 
     const OVERLOADED: Denied = Denied::Refused(Refusal::Overloaded);
 
-    fn engine(events: mpsc::UnboundedSender<Event>) -> EngineHandle {
+    fn engine(events: inbox::Sender<Event>) -> EngineHandle {
         let (moves, admission, busy_nodes, history, meter, company, first_needed_mask) = Default::default();
         EngineHandle {
             pulse_wanted: Default::default(),
@@ -155,20 +160,19 @@ mod tests {
         let (_, mut answer) = collect(&mut calls, 5_000);
         let waits = [(1, WaitingFor::Commit, 60_000), (1 << 63, WaitingFor::Key, 9_000)];
         calls.note_waits(waits.into_iter().map(|(id, what, micros)| (RequestId(id), what, micros)), &meter);
-        calls.answer(67_000, RequestId(1), served(), &engine(mpsc::unbounded_channel().0), true, true);
+        calls.answer(67_000, RequestId(1), served(), &engine(inbox::channel().0), true, true);
         assert_eq!(answer.try_recv().unwrap().1.to_string(), "queue=1.0 commit=60.0 partner=2.0");
         assert_eq!(meter.whole_run().passed_on[&Stage::Key].sum_ms, 9.0);
     }
 
     #[test]
     fn keys_for_a_caller_that_left_are_reported_undelivered() {
-        let (sender, mut events) = mpsc::unbounded_channel();
+        let (sender, events) = inbox::channel();
         let mut calls = Calls::default();
         drop(collect(&mut calls, 0));
         calls.answer(1, RequestId(1), served(), &engine(sender), true, false);
-        assert!(matches!(
-            events.try_recv(),
-            Ok(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))
-        ));
+        let mut taken = Vec::new();
+        events.take(&mut std::task::Context::from_waker(std::task::Waker::noop()), &mut taken, 1);
+        assert!(matches!(taken.pop(), Some(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))));
     }
 }

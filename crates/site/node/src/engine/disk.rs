@@ -30,6 +30,17 @@ impl From<StoreError> for DiskFailure {
 pub struct Disk {
     jobs: mpsc::Sender<Job>,
     workers: Vec<Worker>,
+    next_sync: Arc<Mutex<NextSync>>,
+}
+
+/// How the engine hears of it.
+#[derive(Default)]
+enum NextSync {
+    #[default]
+    Wakes,
+    IsQuiet,
+    /// It was, and the engine has yet to ask.
+    EndedAt(Instant),
 }
 
 /// A thread that does the oldest job each time that it is woken.
@@ -42,6 +53,7 @@ struct Worker {
 struct Shared {
     store: Store,
     meter: Meter,
+    next_sync: Arc<Mutex<NextSync>>,
     /// Held until the job that was taken has its place in the store's order.
     queue: Mutex<mpsc::Receiver<Job>>,
 }
@@ -51,9 +63,24 @@ const NO_PANIC: &str = "the disk's threads do not panic";
 impl Disk {
     pub fn start(store: Store, engine: EngineHandle) -> std::io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
-        let shared = Arc::new(Shared { store, meter: engine.meter.clone(), queue: Mutex::new(queue) });
+        let (meter, next_sync) = (engine.meter.clone(), Arc::<Mutex<_>>::default());
+        let shared =
+            Arc::new(Shared { store, meter, next_sync: next_sync.clone(), queue: Mutex::new(queue) });
         let workers = (0..COMMITS_IN_FLIGHT).map(|_| Worker::start(shared.clone(), engine.clone()));
-        Ok(Self { jobs, workers: workers.collect::<Result<_, _>>()? })
+        Ok(Self { jobs, workers: workers.collect::<Result<_, _>>()?, next_sync })
+    }
+
+    /// The next commit to end will not wake the engine, which must call [`end_quiet`](Self::end_quiet) before its next turn.
+    pub fn keep_quiet(&self) {
+        *self.next_sync.lock().expect(NO_PANIC) = NextSync::IsQuiet;
+    }
+
+    /// Returns when a commit has ended meanwhile, if one has.
+    pub fn end_quiet(&self) -> Option<Instant> {
+        match std::mem::take(&mut *self.next_sync.lock().expect(NO_PANIC)) {
+            NextSync::EndedAt(at) => Some(at),
+            NextSync::Wakes | NextSync::IsQuiet => None,
+        }
     }
 
     /// While syncs do not overlap, only the first thread ever wakes.
@@ -97,8 +124,13 @@ impl Shared {
             Job::Commit(batch) => {
                 let began = Instant::now();
                 store.commit_overlapping(&batch, || drop(queue))?;
-                self.meter.sync(began.elapsed());
-                Ok(Some(Event::Input(Input::Synced)))
+                let ended = Instant::now();
+                self.meter.sync(ended - began);
+                match &mut *self.next_sync.lock().expect(NO_PANIC) {
+                    next @ NextSync::IsQuiet => *next = NextSync::EndedAt(ended),
+                    _ => return Ok(Some(Event::Input(Input::Synced))),
+                }
+                Ok(None)
             }
             Job::Load => store.records().map(|all| Some(Event::Machine(keybraid_core::Event::Loaded(all)))),
             Job::ReadTrail { time_ms, from } => {

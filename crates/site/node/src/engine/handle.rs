@@ -13,10 +13,11 @@ use keybraid_core::{
 use keybraid_history::timings::{Stage, Stages};
 use keybraid_https::Backlog;
 use keybraid_store::StoreError;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use super::admission::Admission;
 use super::busy::BusyNodes;
+use super::inbox;
 use super::receipt::Receipt;
 use crate::history::Notes;
 use crate::peers::Substream;
@@ -106,7 +107,7 @@ pub(super) enum Event {
 /// The queue needs no bound of its own: each connection, device and disk waits for its answer.
 #[derive(Clone)]
 pub struct EngineHandle {
-    pub(super) events: mpsc::UnboundedSender<Event>,
+    pub(super) events: inbox::Sender<Event>,
     pub busy_nodes: Arc<BusyNodes>,
     pub pulse_wanted: Arc<tokio::sync::Notify>,
     /// With those of the recoveries that the core has heard of.
@@ -122,8 +123,7 @@ pub struct EngineHandle {
 
 impl EngineHandle {
     pub(super) fn send(&self, event: Event) {
-        // The engine outlives everything but a shutdown.
-        let _ = self.events.send(event);
+        self.events.send(event);
     }
 
     /// `None` if the node is stopping.
@@ -251,7 +251,7 @@ impl EngineHandle {
     }
 
     pub fn send_to(&self, to: impl IntoIterator<Item = MachineId>, message: EditionsMessage) {
-        let _ = self.events.send(Event::Send(to.into_iter().collect(), message));
+        self.send(Event::Send(to.into_iter().collect(), message));
     }
 }
 
@@ -263,7 +263,7 @@ mod tests {
     async fn a_call_that_outlives_the_engine_is_sent_to_the_other_machine() {
         let engine = EngineHandle {
             moves: Default::default(),
-            events: mpsc::unbounded_channel().0,
+            events: inbox::channel().0,
             busy_nodes: Arc::default(),
             pulse_wanted: Default::default(),
             history: Notes::default(),

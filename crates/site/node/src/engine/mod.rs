@@ -9,6 +9,7 @@ mod disk;
 mod editions;
 mod greetings;
 mod handle;
+mod inbox;
 mod lookout;
 mod receipt;
 mod report;
@@ -71,7 +72,7 @@ pub struct Engine {
     started: Instant,
     config: watch::Sender<Arc<Loaded>>,
     handle: EngineHandle,
-    events: mpsc::UnboundedReceiver<Event>,
+    events: inbox::Receiver<Event>,
     peer_events: mpsc::Receiver<PeerEvent>,
     calls: Calls,
     refused: Arc<Refused>,
@@ -112,7 +113,7 @@ impl Engine {
         if config.is_dismissed() {
             machine.handle(now(started), MachineEvent::Dismissed);
         }
-        let (sender, events) = mpsc::unbounded_channel();
+        let (sender, events) = inbox::channel();
         let handle = EngineHandle {
             events: sender,
             busy_nodes: Arc::default(),
@@ -175,10 +176,10 @@ impl Engine {
         let (mut events, mut peer_events, mut actions) = (Vec::new(), Vec::new(), Vec::new());
         self.follow_role();
         let mut timer = pin!(sleep_until(self.started));
-        let mut polled_at = Instant::now();
+        let (mut polled_at, mut is_disk_quiet) = (Instant::now(), false);
         loop {
             poll_fn(|context| {
-                let _ = self.events.poll_recv_many(context, &mut events, TURN_EVENTS);
+                self.events.take(context, &mut events, TURN_EVENTS);
                 let _ = self.peer_events.poll_recv_many(context, &mut peer_events, TURN_EVENTS);
                 if events.is_empty() && peer_events.is_empty() {
                     timer.as_mut().poll(context)
@@ -187,7 +188,12 @@ impl Engine {
                 }
             })
             .await;
+            let synced_at = is_disk_quiet.then(|| self.disk.end_quiet()).flatten();
             let now = now(self.started);
+            if let Some(at) = synced_at {
+                let micros = at.duration_since(self.started.into_std()).as_micros() as Micros;
+                self.give(Now { micros, ..now }, Input::Synced);
+            }
             let woke_at = self.started + Duration::from_micros(now.micros);
             // A timer may have been set for a time that had passed.
             if woke_at >= timer.deadline() {
@@ -219,6 +225,10 @@ impl Engine {
                 self.take(now, event)?;
             }
             self.machine.poll(now, &mut actions);
+            is_disk_quiet = self.machine.can_hear_of_sync_later();
+            if is_disk_quiet {
+                self.disk.keep_quiet();
+            }
             self.follow_role();
             self.follow_recoveries();
             self.follow_masks();

@@ -26,6 +26,8 @@ const HEARD_WITHIN: Micros = 40 * MILLISECOND;
 const CHOSEN_WITHIN: Micros = 2 * SECOND;
 /// A witness whose round trip is longer is a later choice than a neighbour.
 const NEAR: Micros = 10 * MILLISECOND;
+/// Whatever else waits for a commit can wait this much longer, for the answer that its replies need too.
+const ANSWERS_SOON: Micros = 5 * MILLISECOND;
 /// A recorder that works is kept for this long, since a new one is often named at a busy moment.
 const KEPT_FOR: Micros = 2 * SECOND;
 /// A run that has been replaced is the last choice for this long.
@@ -125,6 +127,14 @@ impl Recorder {
             session.on_recorded(&mut parts.port, parts.election.view().name, from.serial, answer);
             self.is_disconnected = false;
         }
+    }
+
+    /// Whether a message from a recorder close by is due.
+    pub fn is_about_to_answer(&self, Parts { port, election, .. }: &Parts) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            session.silent_since.is_some_and(|since| port.time() < since + ANSWERS_SOON)
+                && election.round_trip(session.recorder.machine) < ANSWERS_SOON
+        })
     }
 
     /// Call before each poll of the node.
