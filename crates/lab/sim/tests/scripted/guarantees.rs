@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
+use keybraid_bugs::timing_bug;
 use keybraid_core::{
     AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, NodeId, Priority, SECOND, Served,
     book,
@@ -176,5 +176,5 @@ fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
         calls.into_iter().filter(|(pair, call)| net.finish_asking(pair, *call).unwrap().is_err()).count()
     });
     assert_eq!(later, [0; 4]);
-    open_bug("P761", "yet to save", || assert_eq!(first, 0, "the links have yet to save their keys"));
+    timing_bug("P761", "yet to save", || assert_eq!(first, 0, "the links have yet to save their keys"));
 }
