@@ -67,6 +67,27 @@ fn a_guest_goes_once_a_holder_that_was_silent_says_that_its_key_is_finished() {
     assert_finished(&mut net, &pair, &keys);
 }
 
+/// K2141. The slave closed on the key at his former home, and his one call at the new is refused before the guest comes.
+#[test]
+fn a_guest_that_was_never_sent_goes_when_its_slave_has_moved_on() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &keys, Delivery::Closed { is_late: false }).unwrap().unwrap();
+    move_slave(&mut net, &mut mover, &mut pair, R1);
+    let slow = [A, B].map(|node| net.begin(Fault::SlowDisk { node, sync_time: 300 * MILLISECOND }));
+    net.within(5 * SECOND, |net| {
+        assert!(refusal(&net.collect(&pair, &keys)).is_some());
+        net.wait(2 * SECOND);
+        net.disk_holds(R1, keys.keys[0].1.expose())
+    });
+    slow.into_iter().for_each(|slow| net.end(slow));
+    for _ in 0..75 {
+        net.wait(SECOND);
+        net.rekey(&pair);
+    }
+    assert_finished(&mut net, &pair, &keys);
+}
+
 #[test]
 fn holders_that_were_down_hear_that_a_key_was_read_even_after_the_new_home_has_crashed() {
     let (mut net, _, pair, keys) = sent(Limits::default());

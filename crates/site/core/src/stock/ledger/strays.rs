@@ -225,8 +225,13 @@ impl Ledger {
         for untagged in finished.iter().map(|claim| claim.id.untagged()) {
             let copies = [StockId::of_guest(untagged), self.accounts.locate_own(env.me(), untagged)];
             for stock in copies.into_iter().flatten() {
-                if self.get(stock, untagged).is_some_and(|held| held.stored.stage.is_read()) {
-                    self.finish(env, stock, untagged, Ending::Collected);
+                match self.get(stock, untagged).map(|held| held.stored.stage.is_read()) {
+                    Some(true) => self.finish(env, stock, untagged, Ending::Collected),
+                    // He read it elsewhere, and gave up on this copy before it came.
+                    Some(false) if stock.is_for_guests() => {
+                        self.finish(env, stock, untagged, Ending::Expired)
+                    }
+                    _ => {}
                 }
             }
         }
