@@ -33,6 +33,7 @@ Each loss costs up to 70 ms, or 95 at a relay that has no calls. A master's clie
 | Seed | Took | Silent in turn |
 |---|---|---|
 | 450191820 | Refused | The source, and relays on both sides of a ring, so that no path was whole for 180 ms |
+| 3298631887412 | Refused | Relays on both sides of a ring of 19, so that the first booking came back after 187 ms |
 | 3299414887276 | 223 ms | A relay, the source as it waited for the second lane, and the destination |
 | 770010060, 880005899 | 210, 203 ms | The source, relays, and the destination while the key waited for its second lane |
 | 770036320 | 208 ms | The source, a relay, the destination and another relay |
@@ -42,6 +43,6 @@ Each loss costs up to 70 ms, or 95 at a relay that has no calls. A master's clie
 The last wait is now 5 ms, and that rekey takes 194. **No change removes the rest:** a key must be stored at both ends, and three silences of 70 ms in turn exceed 200 ms. Only quicker takeovers would make them rarer, at the price of needless ones ([S11](S11.md)).
 
 Waiting only 30 ms for a second lane in a node's first second saved 880005899, and no other. It was not kept, since it marks more keys as single-path after every start.
-Seed 450191820 passed once [W71](W71.md) had changed its timing. It misses again, probably since [new prices](P550.md) changed its paths, and is expected to. Seed 770001729 has passed since keys became hybrid. Seed 770036320 has since views. Seeds 20020375 and 20021556 missed because a lone relay had lost its quorum with its witnesses' first machines, and so could grant no pad. Such a node now takes witnesses without standbys.
+Seed 450191820 passed once [W71](W71.md) had changed its timing. It misses again, for the cause in the table. The source dies 10 ms into the call, and two relays of the short side 65 ms later, while the long side has lost four. The key arrives after 194 ms. Seed 770001729 has passed since keys became hybrid. Seed 770036320 has since views. Seeds 20020375 and 20021556 missed because a lone relay had lost its quorum with its witnesses' first machines, and so could grant no pad. Such a node now takes witnesses without standbys.
 
 `a_request_would_outlast_takeovers_that_come_in_turn` in `scripted/supply/hitches.rs` stages four silences in turn, and is expected to fail.

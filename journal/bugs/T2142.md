@@ -9,4 +9,6 @@ Two bad disks are past the fault budget, and a restored source cannot tell a for
 
 **Fix.** The excuse needs the source, its recorder and any keepers. Where the wire shows no recorder, it needs the destination as before. It is never given within the budget.
 
-**Test.** `new_keys_for_a_retry_are_excused_only_if_every_holder_has_lost_its_disk` in `crates/lab/check/src/safety/answers.rs`.
+**A second false alarm,** in seed 2200323259718. A key within a node was lost with three disks: its source's, its recorder's, and that of a second copy of its keeper, which had the only deposit. The search watched no copy's disk for deposits, so it never saw that one go. It now does.
+
+**Tests.** Both seeds are in `crates/lab/sim/tests/search.rs`. `new_keys_for_a_retry_are_excused_only_if_every_holder_has_lost_its_disk` in `crates/lab/check/src/safety/answers.rs`.

@@ -25,6 +25,8 @@ pub(super) struct Watch {
     parts: Vec<Sighting>,
     /// The keepers that had its deed at the last look.
     deposited_at: Vec<NodeId>,
+    /// Or else the one whose second copy had it, and may be thrown away.
+    deposited_at_copy: Option<NodeId>,
     /// The last of them lost its disk, and did not erase it.
     lost_deposits: bool,
     /// And then it was on no other disk either.
@@ -52,6 +54,7 @@ impl Watch {
             key,
             parts: pads.iter().map(pad).collect(),
             deposited_at: Vec::new(),
+            deposited_at_copy: None,
             lost_deposits: false,
             lost_deed: false,
         }
@@ -78,12 +81,17 @@ impl Watch {
         let has = |node, name: &Vec<u8>| {
             world.machines_of(node).any(|it| world.machine_disk(it).contains_key(name))
         };
-        let is_deposited =
-            |pad: &&Sighting| has(pad.ends.1, &encode((DEPOSIT_RECORD, stock_of(pad.ends, pad.id), pad.id)));
-        let keepers = self.parts.iter().filter(is_deposited).map(|pad| pad.ends.1).collect();
-        let last = std::mem::replace(&mut self.deposited_at, keepers);
-        self.lost_deposits =
-            self.deposited_at.is_empty() && (self.lost_deposits || struck.is_some_and(|it| last == [it]));
+        let deposit = |pad: &Sighting| encode((DEPOSIT_RECORD, stock_of(pad.ends, pad.id), pad.id));
+        let keepers = self.parts.iter().filter(|pad| has(pad.ends.1, &deposit(pad)));
+        let last = std::mem::replace(&mut self.deposited_at, keepers.map(|pad| pad.ends.1).collect());
+        let is_at_copy = |pad: &&Sighting| {
+            world.second_copys_disk(pad.ends.1).is_some_and(|disk| disk.contains_key(&deposit(pad)))
+        };
+        let copy = self.parts.iter().find(is_at_copy).map(|pad| pad.ends.1);
+        let went_with_copy = std::mem::replace(&mut self.deposited_at_copy, copy)
+            .is_some_and(|keeper| last.is_empty() && world.second_copy(keeper).is_none());
+        self.lost_deposits = self.deposited_at.is_empty()
+            && (self.lost_deposits || went_with_copy || struck.is_some_and(|it| last == [it]));
         let Sighting { ends, id, .. } = self.key;
         let deed = (DEED_RECORD, stock_of(ends, id), id.untagged());
         self.lost_deed |= self.lost_deposits
