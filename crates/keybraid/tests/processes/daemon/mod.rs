@@ -21,7 +21,7 @@ use keybraid_etsi::{ApiError, ClientError, KeyContainer, Reply, Request};
 use keybraid_tls::{Authority, Credentials, Trust};
 
 pub use crate::harness::amend_settings;
-use crate::harness::{App, Net, PATIENCE, eventually, once_listening, once_recovered};
+use crate::harness::{App, Net, PATIENCE, eventually, is_disturbed, once_listening, once_recovered};
 
 /// A triangle, and a spur that only one path reaches.
 const NETWORK: &str = r#"
@@ -97,10 +97,13 @@ async fn served_after_a_crash(app: &App, request: &Request) -> KeyContainer {
     let deadline = Instant::now() + Duration::from_secs(30);
     loop {
         match send(app, request).await.keys() {
-            Err(ClientError::Api(ApiError {
-                reason: Some(CatchingUp | PeerUnreachable | Overloaded),
-                ..
-            })) if Instant::now() < deadline => tokio::time::sleep(Duration::from_millis(50)).await,
+            Err(ClientError::Api(ApiError { reason: Some(reason), .. }))
+                if (matches!(reason, CatchingUp | PeerUnreachable)
+                    || reason == Overloaded && is_disturbed())
+                    && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(Duration::from_millis(50)).await
+            }
             outcome => return outcome.unwrap(),
         }
     }

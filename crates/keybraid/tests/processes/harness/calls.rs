@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use keybraid_core::Refusal::{CatchingUp, Overloaded, PeerUnreachable, Shortage, WarmingUp};
 use keybraid_etsi::{ApiError, ClientError, Reply, Request, StatusCode};
 
-use super::stalls::noting_stalls;
+use super::stalls::{is_disturbed, noting_stalls};
 use super::{App, eventually};
 
 /// The time that the manual gives service to return.
@@ -56,6 +56,11 @@ fn is_passing(error: &ApiError) -> bool {
         && matches!(error.reason, Some(CatchingUp | PeerUnreachable | Shortage | Overloaded | WarmingUp))
 }
 
+/// A node that has not been disturbed has the time for a test's few calls, however much it must catch up on.
+fn is_worth_waiting_out(error: &ApiError, is_disturbed: bool) -> bool {
+    is_passing(error) && (is_disturbed || !matches!(error.reason, Some(Overloaded | WarmingUp)))
+}
+
 /// Also waits out the refusals that follow a start, a fault or a stall of this machine.
 pub async fn once_recovered<T>(
     mut call: impl AsyncFnMut() -> Result<T, ClientError>,
@@ -64,7 +69,7 @@ pub async fn once_recovered<T>(
     loop {
         match once_listening(&mut call).await {
             Err(ClientError::Api(error))
-                if is_passing(&error)
+                if is_worth_waiting_out(&error, is_disturbed())
                     && first_refused.get_or_insert_with(Instant::now).elapsed() < RECOVERY => {}
             outcome => return outcome,
         }
@@ -77,5 +82,14 @@ pub async fn final_status(app: &App, request: &Request) -> u16 {
     match once_recovered(async || Ok(amid_a_revocation(app, request).await?.success()?.status)).await {
         Ok(status) | Err(ClientError::Api(ApiError { status, .. })) => status.as_u16(),
         Err(error) => panic!("{error}"),
+    }
+}
+
+/// T782.
+#[test]
+fn a_lack_of_time_is_waited_out_only_after_a_stall_or_a_fault() {
+    for refusal in [Overloaded, WarmingUp, CatchingUp] {
+        let is_waited_out = [false, true].map(|it| is_worth_waiting_out(&refusal.into(), it));
+        assert_eq!(is_waited_out, [refusal == CatchingUp, true], "{refusal:?}");
     }
 }

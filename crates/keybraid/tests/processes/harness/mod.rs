@@ -24,6 +24,7 @@ pub use calls::{ask_status, final_status, once_listening, once_recovered, unless
 pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
 pub use fleet::{Fleet, SIMULATOR, client_in};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
+pub use stalls::is_disturbed;
 
 /// Long enough for a machine that is busy with other work.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -121,11 +122,13 @@ impl Net {
 
     pub fn kill(&mut self, node: &str) {
         self.cluster.kill(self.id(node)).unwrap();
+        stalls::note_fault();
     }
 
     /// SIGKILL, then a new process.
     pub fn restart(&mut self, node: &str) {
         self.cluster.restart(self.id(node)).unwrap();
+        stalls::note_fault();
     }
 
     /// Waits for the node to answer.

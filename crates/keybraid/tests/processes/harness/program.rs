@@ -59,6 +59,7 @@ impl Daemon {
 
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
+        super::stalls::note_fault();
     }
 
     /// Sends the signal and waits for the end.
@@ -72,6 +73,7 @@ impl Drop for Daemon {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
+        super::stalls::note_fault();
     }
 }
 
