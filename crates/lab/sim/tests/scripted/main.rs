@@ -14,6 +14,7 @@ mod distance;
 mod endings;
 mod erasure;
 mod far_news;
+mod far_retries;
 mod found;
 mod frozen;
 mod guarantees;

@@ -1,0 +1,61 @@
+//! Pairs within a site whose keepers and recorder are all 150 ms away, so that a first try seldom has the time.
+
+use keybraid_bugs::open_bug;
+use keybraid_core::{Grade, MILLISECOND, Micros, Priority, RequestId, SECOND};
+use keybraid_model::{Conditions, Place};
+use keybraid_sim::world::Fault;
+
+use crate::net::*;
+
+/// Begins an order at each gap for 30 s, under a token of its own, and tries it up to four times. Returns how many of those
+/// from the last 20 s were served, and how many there were.
+fn served_within_four_tries(net: &mut Net, pair: &Pair, gap: Micros) -> (usize, usize) {
+    let (orders, step) = ((30 * SECOND / gap) as usize, (300 * MILLISECOND).div_ceil(gap) as usize);
+    let mut tries = vec![Vec::new(); orders];
+    let is_served = |net: &Net, calls: &[RequestId]| {
+        calls.iter().any(|it| matches!(net.answers.get(it), Some(Some(Ok(_)))))
+    };
+    for turn in 0..orders + 3 * step {
+        for order in (0..4).filter_map(|nth| turn.checked_sub(nth * step)).filter(|it| *it < orders) {
+            if !is_served(net, &tries[order]) {
+                let call = pair.clone().with(|it| it.retry = Some((order as u128).to_be_bytes()));
+                tries[order].push(net.begin_asking(&call));
+            }
+        }
+        net.wait(gap);
+        net.sent.clear();
+    }
+    net.wait(DEADLINE);
+    let counted = &tries[orders / 3..];
+    (counted.iter().filter(|calls| is_served(net, calls)).count(), counted.len())
+}
+
+/// S420.
+#[test]
+fn most_of_the_largest_batches_are_served_within_four_tries_on_lossy_lines() {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 400.0))));
+    let line = Conditions { round_trip_ms: 150.0, loss: 0.01, mbit_s: Some(10.0), ..Conditions::default() };
+    net.begin(Fault::Line(line.at(Place::Sites(vec![A]))));
+    net.wait(10 * SECOND);
+    let pair = Pair::new(1, A, A).with(|it| (it.count, it.key_bytes) = (128, 3));
+    let (served, orders) = served_within_four_tries(&mut net, &pair, 600 * MILLISECOND);
+    assert!(2 * served > orders, "{served} of {orders} were served");
+}
+
+/// The links make enough for about 45 such keys in 20 s.
+#[test]
+fn a_shielded_pair_that_asks_for_too_much_would_still_get_what_the_links_make() {
+    let served = |round_trip_ms, gap_ms: u64| {
+        let ring = [A, R1, R2, R3, R4, B];
+        let mut net = Net::cold_on(&Vec::from_iter((0..6).map(|it| (ring[it], ring[(it + 1) % 6], 40.0))));
+        net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(Place::Everywhere)));
+        net.wait(10 * SECOND);
+        let grade = Grade { priority: Priority::Critical, shielded: true };
+        let pair = Pair::new(1, A, A).with(|it| (it.key_bytes, it.grade) = (1024, grade));
+        served_within_four_tries(&mut net, &pair, gap_ms * MILLISECOND).0
+    };
+    let controls = [served(2.0, 60), served(150.0, 300)];
+    assert!(controls.iter().all(|served| *served >= 30), "{controls:?}");
+    let starved = served(150.0, 60);
+    open_bug("S88", "were served", || assert!(starved >= 30, "only {starved} were served"));
+}
