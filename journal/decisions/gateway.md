@@ -44,7 +44,7 @@ Two networks of four nodes and their load shared four cores of a busy machine (l
 | In memory, with catching up, and links of 500 kbps in place of 2,000 | 20,000 | 0 | 37 ms | 70 ms | 98 ms |
 | Likewise, on one shared disk | 19,119 | 609 | 107 ms | 204 ms | 248 ms |
 
-The miss was not profiled. A rekey waits for eight commits in a row, and the gateways' two in the trail could run beside the next step.
+The miss was not profiled. A rekey then waited for eight commits in a row. [It now waits for seven](gateway-commits.md).
 
 | By hand | Result |
 |---|---|

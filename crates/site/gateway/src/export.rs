@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use keybraid_etsi::StatusCode;
+use keybraid_types::Secret;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
@@ -190,16 +191,7 @@ impl Gateway {
     ) {
         let (exports, began, mut may_be_kept) = (&self.state.exports, Instant::now(), false);
         let sending = async {
-            let keys =
-                self.host.clone().collect(route.pair.clone(), own_ids.clone(), batch.may_repeat).await?;
-            let crossing =
-                |id: &Uuid| Crossing { kind: Kind::Exported, id: batch.label.of(*id), own_id: Some(*id) };
-            let recording = self.record(route, own_ids.iter().map(crossing).collect());
-            tokio::try_join!(
-                self.enter(route, &batch.ids, &own_ids, route.keep_s()),
-                recording,
-                self.check_no_alias(route, batch, &own_ids)
-            )?;
+            let keys = self.collect_and_enter(route, batch, &own_ids).await?;
             let keys = keys.into_iter().map(|(id, key)| (batch.label.of(id), key)).collect();
             let request =
                 Post::new(KEYS_PATH, Keys::encode(&route.pair, keys, extension, peer.own_callback()));
@@ -228,6 +220,33 @@ impl Gateway {
             _ = self.state.book.owe(route, Duty::Void(batch.ids.clone())).await;
         }
         batch.ids.iter().for_each(|id| drop(lock(&exports.batches).remove(id)));
+    }
+
+    /// Nothing is stored of an ID until the core has shown that it is the pair's. If a look does that, all the commits run
+    /// side by side.
+    async fn collect_and_enter(
+        &self,
+        route: &Route,
+        batch: &Batch,
+        own_ids: &[Uuid],
+    ) -> Result<Vec<(Uuid, Secret)>, Failure> {
+        let pads = self.host.clone().pads(route.pair.clone(), own_ids.to_vec()).await.unwrap_or_default();
+        let are_known = pads.unfinished.iter().filter(|pad| !pad.bytes.is_empty()).count() == own_ids.len();
+        let collecting = self.host.clone().collect(route.pair.clone(), own_ids.to_vec(), batch.may_repeat);
+        let entering = async {
+            let crossing =
+                |id: &Uuid| Crossing { kind: Kind::Exported, id: batch.label.of(*id), own_id: Some(*id) };
+            tokio::try_join!(
+                self.enter(route, &batch.ids, own_ids, route.keep_s()),
+                self.record(route, own_ids.iter().map(crossing).collect()),
+                self.check_no_alias(route, batch, own_ids)
+            )
+        };
+        let (keys, entered) = match are_known {
+            true => tokio::join!(collecting, entering),
+            false => (Ok(collecting.await?), entering.await),
+        };
+        keys.and_then(|keys| entered.and(Ok(keys)))
     }
 
     /// Fails with [`Failure::NotFound`] if an earlier try has sent these keys under their other IDs. None can have once

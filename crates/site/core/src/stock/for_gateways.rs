@@ -2,22 +2,31 @@
 
 use super::Stocks;
 use crate::env::Env;
+use crate::wire::KeyClaim;
 use crate::{AppName, Glance, KeyId, UnfinishedKey};
 
 impl Stocks {
     pub fn glance(&self, env: &Env, [master, slave]: &[AppName; 2], ids: &[KeyId]) -> Glance {
-        let ledger = &self.common.ledger;
+        let (ledger, revoked) = (&self.common.ledger, env.config.revocations.of(master, slave));
         let unfinished = |id: &KeyId| {
-            let stored = &ledger.get(ledger.accounts.locate(env.me(), id.untagged())?, id.untagged())?.stored;
+            let stock = ledger.accounts.locate(env.me(), id.untagged())?;
+            let stored = &ledger.get(stock, id.untagged())?.stored;
+            let is_claimed = || {
+                let (master, slave) = (master.clone(), slave.clone());
+                let claim =
+                    KeyClaim { id: *id, master, slave, revoked, retry: None, refuse_single_path: false };
+                ledger.accounts.check_claim(env, stock, &claim).is_ok()
+            };
+            let is_known = stored.issued.as_ref().map_or_else(is_claimed, |key| key.id == *id);
             let is_pairs = stored.issued.as_ref().map(|key| (&key.master, &key.slave) == (master, slave));
             let is_alive = stored.dropped.is_none() && !stored.is_revoked(env);
             (is_alive && is_pairs != Some(false)).then(|| UnfinishedKey {
                 id: *id,
                 time_left: ledger.accounts.time_left(env, id.untagged()),
-                bytes: is_pairs.and_then(|_| stored.key.clone()),
+                bytes: stored.key.clone().filter(|_| is_known),
             })
         };
-        let is_slave_blind = env.blind.has(slave, env.config.revocations.of(master, slave)[1]);
+        let is_slave_blind = env.blind.has(slave, revoked[1]);
         Glance { keys: ids.iter().filter_map(unfinished).collect(), is_slave_blind }
     }
 

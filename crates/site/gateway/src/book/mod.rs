@@ -33,6 +33,10 @@ pub use table::Table;
 
 const MAX_WAITING_JOBS: usize = 4096;
 const TICK: Duration = Duration::from_secs(1);
+/// A key brings several jobs at almost one moment, and any that missed its commit would wait for two syncs. So a commit
+/// stays open for this part of the last one's time.
+const GATHERING_PER_SYNC: u32 = 12;
+const LONGEST_GATHERING: Duration = Duration::from_millis(3);
 
 /// Returns what to do once it is durable.
 type Job = Box<dyn FnOnce(&Table) -> rusqlite::Result<Answer> + Send>;
@@ -171,7 +175,7 @@ fn keep(
     if is_damaged {
         database.execute_batch("REINDEX")?;
     }
-    let seal = Table::prepare(&database, sealing)?;
+    let (seal, mut gathering) = (Table::prepare(&database, sealing)?, Duration::ZERO);
     loop {
         let first = match jobs.recv_timeout(TICK.saturating_sub(ticked.elapsed())) {
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -182,8 +186,13 @@ fn keep(
         if has_ticked {
             ticked = Instant::now();
         }
-        let waiting = first.into_iter().chain(jobs.try_iter().take(256));
+        let (closes, changes) = (Instant::now() + gathering, database.total_changes());
+        let next = || jobs.recv_timeout(closes.saturating_duration_since(Instant::now())).ok();
+        let waiting = first.into_iter().chain(std::iter::from_fn(next).take(256));
         let answers = commit(&mut database, &seal, waiting, has_ticked, losses)?;
+        if database.total_changes() != changes {
+            gathering = (closes.elapsed() / GATHERING_PER_SYNC).min(LONGEST_GATHERING);
+        }
         sealing.rewrap(&database)?;
         answers.into_iter().for_each(|answer| answer());
     }
