@@ -35,7 +35,7 @@ The standby's last confirmation stays: it is local, and [dropping it](overlappin
 
 It has no batches, keepers, ends of keys or operator's word.
 
-By reading, one gap is left at a site with a standby and no recovery node. Both machines lose a commit whose deed the recorder has, restart while that is silent, and are then lost during the retry, so that an operator moves the master on his word. The new home can then answer with the first key, and later with the second. A node with one machine had that gap already.
+By reading, one gap is left at a site with a standby and no recovery node. Both machines lose a commit whose deed the recorder has, restart while that is silent, and are then lost during the retry, so that an operator moves the master on his word. The new home can then answer with the first key, and later with the second. A node with one machine had that gap already. It needs a site that serves while its recorder is silent and then loses every disk, which is the limit [L782](../bugs/L782.md).
 
 ## Figures
 
@@ -48,14 +48,37 @@ By reading, one gap is left at a site with a standby and no recovery node. Both 
 | **Three at any time, and then a sixth apart** | 16.6, 24.9 | 32.5, 46.8 |
 | **And the order by receipts** | **11.6, 19.9** | **22.6, 36.7** |
 
-With 60 ms syncs, 1,385 of 24,000 rekeys still miss: 1,152 in the first second, 226 in the next and 7 in the other six. By their waits, most find no ready key, and so take three syncs. A call with a token is not issued beside its bind.
+On real processes, `e6b9ed0f` (0.4.0) and `20d50e58` ran alternately on an idle 32-core machine, with files in memory and syncs slowed by `slow_sync.c`. Each run had both drills at once, on 16 cores each: `drill steady --standbys --idempotent --head-start 12 --duration 20`.
+The host starved the new build's third run, whose CPUs waited 149 s for it, against 0.3 to 1.6 s in the others. Its figures are in brackets.
 
-On real processes, with two sites, 440 rekeys a second and slowed syncs, release 0.4.0 and this ran at once, three times. The host's load was about 800, so **these runs are starved and show no halving**. None missed a rekey.
-
-| Median, ms | 5 ms syncs | 10 ms |
+| | 0.4.0 | New |
 |---|---|---|
-| 0.4.0 | 51.9, 55.6, 53.1 | 78.8, 81.2, 83.8 |
-| This | 41.2, 41.4, 40.5 | 53.3, 55.3, 53.1 |
+| 5 ms syncs: median, ms | 25.8, 25.8, 26.0 | **14.2, 14.3**, (20.3) |
+| p99.9, ms | 42, 42, 44 | 25, 26, (244) |
+| Missed, of 60,000 | 0, 0, 0 | 0, 0, (305) |
+| Nodes' CPU, cores | 7.1, 7.1, 7.5 | 8.6, 8.8, (9.7) |
+| 10 ms syncs: median, ms | 49.1, 49.0, 49.2 | **24.9, 25.0**, (33.9) |
+| p99.9, ms | 81, 80, 81 | 44, 44, (208) |
+| Missed | 0, 0, 0 | 0, 0, (97) |
+| Nodes' CPU, cores | 6.5, 6.4, 6.5 | 8.3, 8.5, (9.1) |
+
+So the median is 0.55 and 0.51 of 0.4.0's, where the aim was a half. It is two syncs and 4 to 5 ms of hops. The build before this [waited as long as 0.4.0](../measurements/first-redesigns-after-0.4.0.md). The two steps were timed apart only in the simulator.
+
+**It costs 20% to 33% more CPU than 0.4.0 on such disks,** of which 5% to 8% was there before. Calls no longer gather behind a sync, so the nodes use about what they do on quick disks.
+
+## With 60 ms syncs
+
+A call with a token is not issued beside its bind, so one that finds no ready key takes three syncs, and its rekey may be late. Simulated, with standbys, tokens and a head start of 60 s, on seeds 7 and 8:
+
+| Missed, of 3,000 a second | First second | Second | Third | The next nine |
+|---|---|---|---|---|
+| The order alone | 1,096; 1,129 | 362; 393 | 56; 62 | 1; 0 |
+| **A first request also orders keys ahead** | 842; 879 | 48; 35 | 2; 4 | 2; 2 |
+| And top-ups take link key as waiting calls do | 842; 882 | 39; 48 | 3; 2 | 4; 0 |
+
+The last gained nothing, and was left out. So a few warm rekeys still miss, by under 10 ms, when a stock's top-up is late.
+
+Issuing such a call early would end that, and was not built. Its token would be durable before the destination had its key. After a blackout, a retry could then be answered with a key that is on one disk. Ruling that out needs a mark in each key and deed, and a rule for recovery nodes.
 
 ## Three seeds that failed with it
 
@@ -76,4 +99,5 @@ They failed on the build that it was written on, and pass on later ones. Each wa
 
 - A plain rekey at nodes with no standby still takes four syncs, and that is the least. Either machine may crash as the other loses its disk, so each entry needs both disks. The second entry is made only after the first's reply, so those two share nothing. Calls that overlap share commits already, and more would share only by waiting. A recorder with a quick disk now answers such an entry once, not twice.
 - Tickets still number what a recorder is sent, since a confirmation needs no commit.
-- A rekey across a gateway still takes eight commits in a row ([P530](../bugs/P530.md)).
+- A rekey across a gateway still takes [seven commits in a row](gateway-commits.md).
+- Deeds still have four fetchers and three tables. The fetchers already share when they ask again. They differ in whose copy wins and in when they have enough, and release 0.4.0 needs each one's messages.
