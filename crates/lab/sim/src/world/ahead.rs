@@ -5,13 +5,19 @@
 //! out waits at their places on the agenda, so the network, the devices and all chance see the usual order.
 
 use std::mem::replace;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use keybraid_core::{Micros, NodeId};
-use rayon::Yield;
 
 use super::engine::{Taken, Turn};
 use super::{Event, LOCAL_DELAY, World};
+
+/// The window moves in steps of this, so that its turns are handed out many at a time.
+const STRIDE: Micros = LOCAL_DELAY / 4;
+const TURNS_FOR_A_THREAD: usize = 4;
+const LONGEST_SPIN: Duration = Duration::from_micros(50);
 
 /// How many turns were taken each way. Unlike the run, this depends on whether there are threads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,6 +32,8 @@ pub struct TurnCounts {
 pub(super) struct Ahead {
     /// No turn at or after this time is taken early.
     horizon: Micros,
+    /// Where the window ends.
+    end: Micros,
     /// The time of a previewed event that may touch any host. Nothing is previewed beyond it.
     barrier: Option<Micros>,
     /// By node, the time and place on the agenda of each previewed event, in order. A node's machines count as one,
@@ -39,25 +47,67 @@ pub(super) struct Ahead {
     pub counts: TurnCounts,
 }
 
-/// A turn for whichever thread comes to it first.
-pub(super) struct Early(Arc<Mutex<(Option<Turn>, Option<Taken>)>>);
+/// Turns that were begun together, each for whichever thread comes to it first.
+struct Batch {
+    slots: Vec<Slot>,
+    /// The first that no thread has come to.
+    next: AtomicUsize,
+}
 
-impl Early {
-    fn begin(turn: Turn) -> Self {
-        let shared = Arc::new(Mutex::new((Some(turn), None)));
-        let early = Self(shared.clone());
+/// Neighbours are written by different threads.
+#[repr(align(128))]
+struct Slot(Mutex<Stage>);
+
+#[derive(Default)]
+enum Stage {
+    Due(Turn),
+    Taken(Taken),
+    #[default]
+    Gone,
+}
+
+pub(super) struct Early(Arc<Batch>, usize);
+
+impl Batch {
+    /// Waking a thread is slow, so each calls the next.
+    fn share(self: Arc<Self>, helpers: usize) {
         rayon::spawn_fifo(move || {
-            if let Ok(mut state) = shared.try_lock() {
-                state.1 = state.0.take().map(Turn::take);
+            for part in [helpers / 2, (helpers - 1) / 2].into_iter().filter(|part| *part > 0) {
+                self.clone().share(part);
             }
+            while self.take_next() {}
         });
-        early
     }
 
+    fn take_next(&self) -> bool {
+        let Some(Slot(slot)) = self.slots.get(self.next.fetch_add(1, Ordering::Relaxed)) else {
+            return false;
+        };
+        if let Ok(mut stage) = slot.try_lock()
+            && let Stage::Due(turn) = std::mem::take(&mut *stage)
+        {
+            *stage = Stage::Taken(turn.take());
+        }
+        true
+    }
+}
+
+impl Early {
     fn finish(self) -> Taken {
-        while self.0.try_lock().is_err() && rayon::yield_now() == Some(Yield::Executed) {}
-        let (turn, taken) = std::mem::take(&mut *self.0.lock().expect("a turn has panicked"));
-        taken.or_else(|| turn.map(Turn::take)).expect("a turn is finished once")
+        let (Self(batch, place), mut began) = (self, None);
+        let Slot(slot) = &batch.slots[place];
+        let mut stage = slot.try_lock();
+        // To sleep and be woken takes longer than most turns.
+        while stage.is_err()
+            && (batch.take_next() || began.get_or_insert_with(Instant::now).elapsed() < LONGEST_SPIN)
+        {
+            stage = slot.try_lock();
+        }
+        match std::mem::take(&mut *stage.or_else(|_| slot.lock()).expect("a turn has panicked")) {
+            Stage::Due(turn) => turn.take(),
+            Stage::Taken(taken) => taken,
+            Stage::Gone => unreachable!("a turn is finished once"),
+        }
     }
 }
 
@@ -102,7 +152,12 @@ impl World {
         if next >= self.ahead.horizon || next > until || self.trace.is_some() || self.may_fail_a_write() {
             return;
         }
-        self.preview(self.ahead.horizon.min(next + LOCAL_DELAY));
+        if next + LOCAL_DELAY >= self.ahead.end + STRIDE {
+            self.ahead.end = next + LOCAL_DELAY;
+        }
+        // A caller's next step may have come before the event by which the window was last moved.
+        self.preview(self.ahead.horizon.min(self.ahead.end).min(next + LOCAL_DELAY));
+        let mut begun = Vec::new();
         while let Some(node) = self.ahead.changed.pop() {
             let Some(&(at, place)) = self.ahead.queues[node.index()].first() else { continue };
             if let Event::Turn(host, _) = self.agenda[place]
@@ -112,9 +167,31 @@ impl World {
                 if let Some(turn) = self.begin_turn(host, at, cause) {
                     self.ahead.counts.overlapping += u64::from(self.ahead.out > 0);
                     self.ahead.out += 1;
-                    self.agenda[place] = Event::Begun(host, Some(Early::begin(turn)));
+                    begun.push((at, place, host, turn));
                 }
             }
+        }
+        if begun.is_empty() {
+            return;
+        }
+        begun.sort_unstable_by_key(|(at, ..)| *at);
+        // One that is due now would be here before any other thread.
+        let helpers = begun
+            .iter()
+            .filter(|(at, ..)| *at > next)
+            .count()
+            .max(begun.len() - 1)
+            .div_ceil(TURNS_FOR_A_THREAD);
+        let (places, slots): (Vec<_>, _) = begun
+            .into_iter()
+            .map(|(_, place, host, turn)| ((place, host), Slot(Stage::Due(turn).into())))
+            .unzip();
+        let batch = Arc::new(Batch { slots, next: AtomicUsize::new(0) });
+        for (rank, (place, host)) in places.into_iter().enumerate() {
+            self.agenda[place] = Event::Begun(host, Some(Early(batch.clone(), rank)));
+        }
+        if helpers > 0 {
+            batch.share(helpers.min(rayon::current_num_threads() - 1));
         }
     }
 

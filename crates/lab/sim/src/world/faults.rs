@@ -231,7 +231,7 @@ impl World {
     /// Plans a fault, with any copy of a disk that it needs. `Micros::MAX` lasts for ever.
     pub fn plan(&mut self, at: Micros, lasts: Micros, fault: Fault) {
         let id = self.prepare(&fault);
-        self.agenda.add(at, Event::Begin(id, fault));
+        self.agenda.add(at, Event::Begin(id, fault.into()));
         if let Some(end) = at.checked_add(lasts).filter(|end| *end < Micros::MAX) {
             self.agenda.add(end, Event::End(id));
         }

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use keybraid_core::masks::Masks;
-use keybraid_core::wire::{Incarnation, MachineMessage, Packet, RecorderMessage};
+use keybraid_core::masks::{Epoch, Masks};
+use keybraid_core::wire::Incarnation;
 use keybraid_core::{
-    Action, AuditEntry, Batch, COMMITS_IN_FLIGHT, Config, Counted, Event as MachineEvent, Input, MILLISECOND,
+    Action, AuditEntry, Batch, COMMITS_IN_FLIGHT, Config, Counted, Event as MachineEvent, MILLISECOND,
     Machine, MachineId, Micros, Moves, NodeId, Now, Output, RecordKey, Role, Secret,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::engine::{Taken, Turn};
+use super::engine::{Act, Taken, Told, Turn};
 use super::machines::HOSTS_PER_NODE;
 use super::settings::Settings;
 use super::turns::Turns;
@@ -37,7 +37,7 @@ pub type Records = HashMap<RecordKey, Secret>;
 
 /// Why a host takes a turn. What is meant for one run of its process dies with that run.
 pub(super) enum Cause {
-    Told { run: u32, event: MachineEvent },
+    Told { run: u32, told: Told },
     SyncEnds { run: u32 },
     Wake,
 }
@@ -385,10 +385,10 @@ impl World {
     /// Of two processes of one machine, the `newcomer` may lose. The other may only if, before that is decided,
     /// it has no role, its peers have yet to take it for the holder, or some fault could keep it from being heard.
     pub(super) fn note_contest(&mut self, node: NodeId, newcomer: Option<HostId>) {
-        let spare = self.spare_host(node);
-        if self.process(spare).is_none() {
+        if !self.has_made_copies || self.process(self.spare_host(node)).is_none() {
             return;
         }
+        let spare = self.spare_host(node);
         let rivals = [spare, self.host_of(self.hosts[spare].machine)];
         let [Some(a), Some(b)] = rivals.map(|host| self.hosts[host].running_machine().map(Machine::role))
         else {
@@ -482,32 +482,33 @@ impl World {
         let host = &mut self.hosts[id];
         assert!(!host.is_in_turn(), "{IN_TURN}");
         let running = host.running.as_mut()?;
-        let events = match cause {
+        let told = match cause {
             Cause::Told { run, .. } | Cause::SyncEnds { run } if run != host.runs => return None,
-            Cause::Told { event, .. } => vec![event],
+            Cause::Told { told, .. } => told,
             Cause::SyncEnds { .. } if host.is_disk_hung => {
                 running.overdue_syncs += 1;
                 return None;
             }
             Cause::SyncEnds { .. } => {
                 running.unsynced.pop_front().into_iter().for_each(|(_, batch)| host.write(batch));
-                vec![MachineEvent::Node(Input::Synced)]
+                Told::Synced
             }
             Cause::Wake if running.wake_at != at => return None,
             Cause::Wake => {
                 running.wake_at = Micros::MAX;
-                Vec::new()
+                Told::Events(Vec::new())
             }
         };
-        self.lend(id, at, events)
+        self.lend(id, at, told)
     }
 
     /// `None` if the events must wait in the backlog.
-    fn lend(&mut self, id: HostId, at: Micros, mut events: Vec<MachineEvent>) -> Option<Turn> {
+    fn lend(&mut self, id: HostId, at: Micros, mut told: Told) -> Option<Turn> {
         let host = &mut self.hosts[id];
         let clock = host.clock(at);
         let running = host.running.as_mut()?;
         if host.paused || running.turns.held.is_some() {
+            let mut events = Vec::from_iter(told.into_events());
             // A paused process does not see a call come.
             if !host.paused {
                 running.turns.queue(at, &mut events);
@@ -515,22 +516,20 @@ impl World {
             running.backlog.extend(events);
             return None;
         }
-        for event in &events {
-            if let Some(trace) = &self.trace {
-                trace.event(at, host.machine, event);
-            }
-            if matches!(event, MachineEvent::Message { from, .. } if from.machine == host.machine.partner()) {
-                (running.confirmed_at, running.seconded_at) = (at, at);
-            }
-            if matches!(event, MachineEvent::Message { bytes, .. } if is_from_recorder(bytes)) {
-                running.seconded_at = at;
-            }
-            if matches!(event, MachineEvent::Rearrange(_)) {
-                running.has_old_map = host.has_old_map;
-            }
+        if let Some(trace) = &self.trace {
+            told = Told::Events(
+                told.into_events().inspect(|event| trace.event(at, host.machine, event)).collect(),
+            );
         }
-        let (machine, node) = (running.machine.take().expect(IN_TURN), host.machine.node);
-        Some(Turn { machine, node, events, clock, cost: self.turn_cost, measures_cpu: self.measures_cpu })
+        Some(Turn {
+            machine: running.machine.take().expect(IN_TURN),
+            id: host.machine,
+            told,
+            keeps_writes: host.records.is_some() || host.trail.is_some() || self.trace.is_some(),
+            clock,
+            cost: self.turn_cost,
+            measures_cpu: self.measures_cpu,
+        })
     }
 
     /// What the node's turns have really taken, on both its machines, while that was measured.
@@ -567,18 +566,38 @@ impl World {
     }
 
     fn poll(&mut self, id: HostId, events: Vec<MachineEvent>) {
-        if let Some(turn) = self.lend(id, self.now, events) {
+        if let Some(turn) = self.lend(id, self.now, Told::Events(events)) {
             self.finish_turn(id, turn.take());
         }
     }
 
     /// The part of a turn that touches the rest of the world.
     pub(super) fn finish_turn(&mut self, id: HostId, taken: Taken) {
-        let Taken { machine, mut actions, nanos, cpu, wake_at, is_alone, incarnation, moves } = taken;
+        let Taken {
+            machine,
+            mut actions,
+            heard,
+            nanos,
+            cpu,
+            wake_at,
+            first_needed_mask,
+            is_alone,
+            incarnation,
+            moves,
+        } = taken;
         let host = &mut self.hosts[id];
         let process = Process { node: host.machine.node, host: id, run: host.runs };
         let running = host.running.as_mut().expect("it has just been polled");
         (running.machine, host.cpu_used) = (Some(machine), host.cpu_used + cpu);
+        if heard.partner {
+            running.confirmed_at = self.now;
+        }
+        if heard.partner || heard.recorder {
+            running.seconded_at = self.now;
+        }
+        if heard.map {
+            running.has_old_map = host.has_old_map;
+        }
         running.turns.charge(self.now, nanos);
         moves.into_iter().for_each(|moves| running.moves = moves);
         if let Some(at) = running.turns.end(self.now, &mut actions) {
@@ -600,7 +619,9 @@ impl World {
         self.set_incarnation(id, incarnation);
         self.note_contest(process.node, None);
         actions.into_iter().for_each(|action| self.act(process, action));
-        self.erase_masks(process);
+        if first_needed_mask > 0 {
+            self.erase_masks(process, first_needed_mask);
+        }
     }
 
     /// Those that each node's machines have now.
@@ -611,29 +632,25 @@ impl World {
     }
 
     /// As the daemon does.
-    fn erase_masks(&mut self, process: Process) {
+    fn erase_masks(&mut self, process: Process, first: Epoch) {
         let host = &self.hosts[process.host];
-        let first = host.running_machine().map_or(0, Machine::first_needed_mask);
         if let Some(masks) = host.settings.latest().own_mask.as_ref().filter(|it| it.first() < first) {
             let masks = masks.without_those_before(first);
             self.reconfigure_machine(host.machine, |config| config.own_mask = Some(masks));
         }
     }
 
-    fn act(&mut self, process: Process, action: Action) {
+    fn act(&mut self, process: Process, Act { action, copy, vouches_wrongly }: Act) {
         let (node, host) = (process.node, &self.hosts[process.host]);
         if let Some(trace) = &self.trace {
             trace.action(self.now, host.machine, &action);
         }
         let output = match action {
             Action::Node(output) => output,
-            Action::Send { bytes, .. }
-                if Packet::vouches(&bytes)
-                    && host.running_machine().map(Machine::role) != Some(Role::Active) =>
-            {
+            Action::Send { .. } if vouches_wrongly => {
                 return self.misbehaved(node, "it vouched with neither a standby nor the vote".into());
             }
-            Action::Send { to, line, bytes } => return self.send(process, to, line, bytes),
+            Action::Send { to, line, bytes } => return self.send(process, to, line, [bytes, copy]),
             Action::ToPartner { line, bytes } => {
                 return self.send_to_partner(process, line, bytes.expose().to_vec());
             }
@@ -679,9 +696,4 @@ impl World {
             self.misbehaved(process.node, "it left too many commits outstanding".into());
         }
     }
-}
-
-fn is_from_recorder(bytes: &[u8]) -> bool {
-    let Some(Ok(MachineMessage::Recorder(message))) = Packet::machine_message(bytes) else { return false };
-    matches!(*message, RecorderMessage::Recorded { .. })
 }

@@ -94,6 +94,7 @@ impl World {
     pub(super) fn start_copy(&mut self, machine: MachineId) {
         let (original, spare) = (self.host_of(machine), self.spare_host(machine.node));
         if self.process(spare).is_none() {
+            self.has_made_copies = true;
             self.hosts[spare] = self.hosts[original].copy_into(&self.hosts[spare]);
             self.start(spare);
         }
@@ -124,6 +125,9 @@ impl World {
 
     /// The host at this machine's address.
     pub(super) fn host_of(&self, machine: MachineId) -> HostId {
+        if !self.has_made_copies {
+            return self.hosts_of(machine.node).start + usize::from(machine.side == Side::Second);
+        }
         let is_it = |host: &HostId| self.hosts[*host].machine == machine && !self.hosts[*host].is_spare;
         self.hosts_of(machine.node).find(is_it).expect("each machine has a host")
     }

@@ -108,7 +108,7 @@ struct Process {
 
 impl Process {
     fn told(self, event: MachineEvent) -> Event {
-        Event::Turn(self.host, Cause::Told { run: self.run, event })
+        Event::Turn(self.host, Cause::Told { run: self.run, told: event.into() })
     }
 
     fn sync_ends(self) -> Event {
@@ -125,7 +125,7 @@ enum Event {
     AskOtherMachine(RequestId),
     Exit(Process),
     CopyDisk(NodeId),
-    Begin(FaultId, Fault),
+    Begin(FaultId, Box<Fault>),
     End(FaultId),
 }
 
@@ -142,6 +142,8 @@ pub struct World {
     pub in_doubt: u64,
     rng: ChaCha8Rng,
     hosts: Vec<Host>,
+    /// Until then no spare host has run or changed places, so none need be looked at.
+    has_made_copies: bool,
     /// The nodes that have a standby.
     paired: Arc<BTreeSet<NodeId>>,
     gone: Arc<BTreeSet<NodeId>>,
@@ -195,6 +197,7 @@ impl World {
             in_doubt: 0,
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
+            has_made_copies: false,
             paired: Arc::new(network.node_ids().filter(|node| network.node(*node).standby).collect()),
             gone: Arc::default(),
             former_witnesses: BTreeMap::new(),
@@ -248,7 +251,7 @@ impl World {
                 Event::AskOtherMachine(id) => self.ask_other_machine(id),
                 Event::Exit(process) => self.exit(process),
                 Event::CopyDisk(node) => self.copy_disk(node),
-                Event::Begin(id, fault) => self.begin_planned(id, fault),
+                Event::Begin(id, fault) => self.begin_planned(id, *fault),
                 Event::End(id) => self.end(id),
             }
         }

@@ -139,7 +139,13 @@ impl World {
         }
     }
 
-    pub(super) fn send(&mut self, sender: Process, to: MachineId, line: Option<u64>, bytes: Vec<u8>) {
+    pub(super) fn send(
+        &mut self,
+        sender: Process,
+        to: MachineId,
+        line: Option<u64>,
+        [bytes, copy]: [Vec<u8>; 2],
+    ) {
         let from = self.hosts[sender.host].machine;
         if to.node == from.node
             || to.node.index() >= self.last_active.len()
@@ -147,7 +153,7 @@ impl World {
         {
             return self.misbehaved(from.node, format!("it sent {} bytes to {to:?}", bytes.len()));
         }
-        self.notices.push_back(Notice::Sent { from: from.node, to: to.node, bytes: bytes.clone() });
+        self.notices.push_back(Notice::Sent { from: from.node, to: to.node, bytes: copy });
         let packet = Sent { from, to, line, bytes };
         if self.network.recording {
             self.record(&packet);
@@ -261,7 +267,9 @@ impl World {
 
     /// Of the connections that `near` has to a machine, the one that is wanted, or else the newest.
     fn connection(&self, near: Process, to: MachineId, wanted: Option<u64>) -> Option<Connection> {
-        let hosts = self.hosts_of(to.node).filter(|host| self.hosts[*host].machine == to);
+        let own = self.host_of(to);
+        let is_its = |host: &HostId| *host == own || self.has_made_copies && self.hosts[*host].machine == to;
+        let hosts = self.hosts_of(to.node).filter(is_its);
         let open = hosts.filter_map(|host| self.network.connections.get(&between(near.host, host)).copied());
         open.filter(|connection| connection.ends.contains(&near))
             .max_by_key(|connection| (Some(connection.serial) == wanted, connection.serial))
@@ -269,23 +277,23 @@ impl World {
 
     /// Whether a cut that strikes just one of a machine's two processes parts these hosts.
     fn are_parted(&self, a: HostId, b: HostId) -> bool {
-        [(a, b), (b, a)].into_iter().any(|(near, far)| {
-            let (near, far) = (&self.hosts[near], &self.hosts[far]);
-            let has = |cut| self.network.cuts.contains(&(near.machine, cut));
-            match near.is_spare {
-                true => has(Cut::CopyFromEveryone),
-                false => {
-                    has(Cut::OriginalFromEveryone)
-                        || far.machine == near.machine.partner() && has(Cut::OriginalFromPartner)
+        !self.network.cuts.is_empty()
+            && [(a, b), (b, a)].into_iter().any(|(near, far)| {
+                let (near, far) = (&self.hosts[near], &self.hosts[far]);
+                let has = |cut| self.network.cuts.contains(&(near.machine, cut));
+                match near.is_spare {
+                    true => has(Cut::CopyFromEveryone),
+                    false => {
+                        has(Cut::OriginalFromEveryone)
+                            || far.machine == near.machine.partner() && has(Cut::OriginalFromPartner)
+                    }
                 }
-            }
-        })
+            })
     }
 
     /// `None` loses the packet.
     fn connect(&mut self, sender: Process, to: MachineId, line: Option<u64>) -> Option<Connection> {
         let route = self.route(sender.host, self.host_of(to));
-        let delay = self.network.lines.least_delay(route);
         if let Some(connection) = self.connection(sender, to, line) {
             let far = connection.far_from(sender.host);
             if self.are_parted(sender.host, far.host) {
@@ -296,10 +304,11 @@ impl World {
                 return Some(connection);
             } else if self.process(far.host).is_some() || self.hosts[far.host].is_spare {
                 self.network.connections.remove(&between(sender.host, far.host));
-                self.report_closed(2 * delay, sender, to);
+                self.report_closed(2 * self.network.lines.least_delay(route), sender, to);
             }
             return None;
         }
+        let delay = self.network.lines.least_delay(route);
         if self.are_parted(sender.host, self.host_of(to)) {
             return None;
         }

@@ -2,6 +2,8 @@
 
 use keybraid_core::{Action, Event, Input, MILLISECOND, Micros, NodeId, Output};
 
+use super::engine::Act;
+
 /// A machine that is less far behind than this acts at once.
 const LONG_TURN: Micros = 5 * MILLISECOND;
 /// In nanoseconds. What passes between nodes is built or taken apart, and authenticated. The rest is mostly copied.
@@ -25,12 +27,12 @@ pub enum TurnCost {
 pub(super) struct Turns {
     done_at_nanos: u64,
     /// What a long turn will do as it ends. Until then the process sees and does nothing.
-    pub held: Option<Vec<Action>>,
+    pub held: Option<Vec<Act>>,
 }
 
 impl Turns {
     /// If the turn has been a long one, holds its actions and returns when it ends.
-    pub fn end(&mut self, now: Micros, actions: &mut Vec<Action>) -> Option<Micros> {
+    pub fn end(&mut self, now: Micros, actions: &mut Vec<Act>) -> Option<Micros> {
         let done_at = self.done_at_nanos / 1000;
         (done_at >= now + LONG_TURN).then(|| {
             self.held = Some(std::mem::take(actions));
