@@ -26,6 +26,21 @@ fn a_site_that_comes_back_in_the_other_part_of_a_split_city_is_served() {
     net.rekey(&Pair::new(0, NodeId(0), NodeId(3)));
 }
 
+/// Undivided, a node passes on each trunk's first reports as they come.
+#[test]
+fn nodes_that_start_together_gather_their_news_of_far_trunks() {
+    const NODES: u16 = 200;
+    let links = Vec::from_iter((0..NODES).map(|it| (it, (it + 1) % NODES)));
+    let km = |node: usize| 70.0 * node.min(usize::from(NODES) - node) as f64 + (node * node % 31) as f64;
+    let [gathered, as_they_come] = [Vec::from_iter(0..NODES), vec![0; NODES.into()]].map(|areas| {
+        let mut net = divided(&links, &areas, km, 3 * SECOND);
+        let sent = net.status(NodeId(50)).counters.messages_sent;
+        net.rekey(&Pair::new(0, NodeId(0), NodeId(30)));
+        sent
+    });
+    assert!(2 * gathered < as_they_come, "it sent {gathered} messages, against {as_they_come}");
+}
+
 /// P300. The way through node 14, which is overseas, has the fewest hops.
 #[test]
 fn a_first_call_on_the_mainland_sends_no_lane_overseas() {

@@ -12,7 +12,7 @@ use link::{Encrypted, Incoming, Link};
 use spent::SpentKeys;
 
 use crate::env::Env;
-use crate::levels::{FarNews, Levels, News};
+use crate::levels::{FarNews, Haste, Levels, News};
 use crate::outbox::Unsealed;
 use crate::wire::{
     Booking, Envelope, Frame, Hello, LinkReport, Manifest, PathGenerations, RelayMessage, Ticket,
@@ -40,14 +40,15 @@ pub(crate) struct Carrier {
     pub spent: SpentKeys,
     levels: Levels,
     far_news: FarNews,
+    haste: Haste,
     events: Vec<CarrierEvent>,
 }
 
 impl Carrier {
     pub fn new(env: &mut Env) -> Self {
         let levels = Levels::new(env.config.topology.clone(), env.me(), env.now);
-        let (links, spent, far_news, events) = Default::default();
-        let mut carrier = Self { links, spent, levels, far_news, events };
+        let (links, spent, far_news, haste, events) = Default::default();
+        let mut carrier = Self { links, spent, levels, far_news, haste, events };
         carrier.reconfigure(env);
         carrier
     }
@@ -123,7 +124,7 @@ impl Carrier {
                 // A report that overrules an earlier run of this node is news to the sender too.
                 let has_heard = (news.report.reporter != env.me()).then_some(from);
                 if !self.far_news.hold(env.now, news, has_heard) {
-                    self.spread(news, has_heard);
+                    self.spread(env, news, has_heard);
                 }
             }
         }
@@ -274,7 +275,8 @@ impl Carrier {
         }
     }
 
-    fn spread(&mut self, news: News, except: Option<NodeId>) {
+    fn spread(&mut self, env: &Env, mut news: News, except: Option<NodeId>) {
+        news.is_urgent = self.haste.admits(env, &news);
         for (&peer, link) in &mut self.links {
             if Some(peer) != except {
                 link.tell(news);
@@ -294,7 +296,7 @@ impl Carrier {
             let news = reading.and_then(|reading| self.levels.observe_own(env, peer, reading));
             has_briefed |= link.brief(env.now, &self.levels);
             if let Some(news) = news {
-                self.spread(news, None);
+                self.spread(env, news, None);
             }
             for (ticket, path) in unanswered {
                 self.report_unanswered(env, ticket, path, peer);
@@ -308,7 +310,10 @@ impl Carrier {
         self.far_news
             .take_due(env, has_briefed)
             .into_iter()
-            .for_each(|(news, except)| self.spread(news, except));
+            .for_each(|(news, except)| self.spread(env, news, except));
+        if self.haste.is_due(env) {
+            self.links.values_mut().for_each(Link::hurry_gossip);
+        }
         std::mem::take(&mut self.events)
     }
 }

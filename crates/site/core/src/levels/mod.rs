@@ -3,15 +3,18 @@
 mod corridors;
 mod far_news;
 mod gossip;
+mod haste;
 mod known;
 mod unheard;
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 pub(crate) use corridors::Corridors;
 pub(crate) use far_news::FarNews;
 use gossip::Gossip;
 pub(crate) use gossip::{News, Reading};
+pub(crate) use haste::Haste;
 use known::{Known, Notes, Sighting};
 use unheard::Setback;
 
@@ -51,9 +54,10 @@ pub(crate) struct Levels {
     pub corridors: Corridors,
     me: NodeId,
     links: Notes,
-    /// The [`Gossip::period`] of each link that is reported. They are kept together, since a new link asks for the
-    /// longest at every message.
+    /// The [`Gossip::period`] of each link that is reported.
     periods: Vec<Micros>,
+    /// Of those. A new link asks for it at every message.
+    longest_period: OnceCell<Micros>,
     /// The latest of any link's.
     reopening_until: Micros,
     started_at: Micros,
@@ -63,7 +67,16 @@ impl Levels {
     pub fn new(topology: Arc<Topology>, me: NodeId, started_at: Micros) -> Self {
         let links = Notes::new(&topology, me, &[], |_| false);
         let (periods, corridors) = (vec![0; links.all.len()], Corridors::default());
-        Self { topology, corridors, me, links, periods, reopening_until: 0, started_at }
+        Self {
+            topology,
+            corridors,
+            me,
+            links,
+            periods,
+            longest_period: OnceCell::new(),
+            reopening_until: 0,
+            started_at,
+        }
     }
 
     pub fn reconfigure(&mut self, topology: Arc<Topology>) {
@@ -74,7 +87,7 @@ impl Levels {
             self.links = Notes::new(&topology, self.me, &self.links.all, was_on_map);
             let period = |(link, spec)| Some(self.links.get(link)?.gossip.period(spec));
             self.periods = topology.links().iter().enumerate().filter_map(period).collect();
-            self.corridors = Corridors::default();
+            (self.corridors, self.longest_period) = Default::default();
         }
         self.topology = topology;
     }
@@ -127,7 +140,7 @@ impl Levels {
 
     /// The longest time between bursts of any link that expects one.
     pub fn longest_period(&self) -> Micros {
-        self.periods.iter().copied().fold(0, Micros::max)
+        *self.longest_period.get_or_init(|| self.periods.iter().copied().fold(0, Micros::max))
     }
 
     /// Takes the levels that a booking found along `path`.
@@ -204,7 +217,11 @@ impl Levels {
         let (gossip, spec) = (&mut self.links.all[place].gossip, &self.topology.links()[link]);
         let was_usable = gossip.is_usable();
         let news = change(gossip, spec);
-        self.periods[place] = gossip.period(spec);
+        let new = gossip.period(spec);
+        let old = std::mem::replace(&mut self.periods[place], new);
+        if old != new && self.longest_period.get().is_some_and(|longest| old.max(new) >= *longest) {
+            self.longest_period.take();
+        }
         if gossip.is_usable() != was_usable {
             self.links.on_link_up_or_down();
             self.expect_reopening(link, now);

@@ -35,6 +35,12 @@ impl Link {
         }
     }
 
+    pub fn hurry_gossip(&mut self) {
+        if !self.briefing.unsent.is_empty() {
+            self.channel.send_now();
+        }
+    }
+
     pub fn ask_for_gossip(&mut self) {
         self.channel.send(Message::Link(LinkMessage::AskGossip));
     }
