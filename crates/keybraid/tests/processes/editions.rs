@@ -3,6 +3,7 @@
 
 mod deltas;
 mod earlier_bundles;
+mod many_machines;
 mod urgent;
 
 use std::collections::BTreeMap;

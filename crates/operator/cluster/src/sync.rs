@@ -14,16 +14,19 @@ use keybraid_config::{Edition, Head, NetworkMap, NodeSettings, SharedFile, sha25
 use keybraid_core::{AlarmKind, MachineId};
 use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_tls::{Authority, Identity, Role};
+use rand::seq::SliceRandom;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::delivery::{SharedTexts, UPDATE_LIMIT, deliver, deliver_deltas, has_status};
 use crate::deployment::masks::{derived_mask, salted_mask};
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
-use crate::{Deployment, Layout, Operator, Placement, Survey, files};
+use crate::{Deployment, Layout, NODES_AT_ONCE, Operator, Placement, Survey, files};
 
-/// Bounds the memory that copies of a large application directory take.
-const NODES_AT_ONCE: usize = 16;
+/// How many machines are sent an edition at once. It bounds the memory and the bandwidth that this takes. Nodes pass it on
+/// meanwhile, so in a large network most need only their own files.
+const EDITIONS_AT_ONCE: usize = 16;
 /// So that a new link is there when its nodes ask for key. No change waits longer for a simulator.
 const SIMULATORS_LEAD: Duration = Duration::from_millis(100);
 
@@ -96,9 +99,7 @@ impl Operator {
         };
         let sent = stream::iter(machines).map(async |machine| (*machine, send(*machine).await));
         let (mut outcomes, mut rest) = (Vec::new(), Vec::new());
-        for (machine, outcome) in
-            sent.buffer_unordered(crate::operator::NODES_AT_ONCE).collect::<Vec<_>>().await
-        {
+        for (machine, outcome) in sent.buffer_unordered(NODES_AT_ONCE).collect::<Vec<_>>().await {
             match outcome {
                 Ok(false) => rest.push(machine),
                 outcome => outcomes.push(outcome.map(drop).map_err(|cause| (machine, cause))),
@@ -154,8 +155,18 @@ impl Operator {
         machines: impl Iterator<Item = MachineId>,
         shared: &Shared,
     ) -> Vec<Result<()>> {
+        let (mut machines, turns) = (Vec::from_iter(machines), Semaphore::new(EDITIONS_AT_ONCE));
+        // So that it spreads from all over the map.
+        machines.shuffle(&mut rand::rng());
         let updates = stream::iter(machines).map(async |machine| {
-            let Err(cause) = self.update_machine(machine, shared).await else { return Ok(()) };
+            let update = async {
+                if !self.update_machine(machine, shared, || turns.try_acquire().ok()).await? {
+                    let turn = turns.acquire().await?;
+                    self.update_machine(machine, shared, || Some(turn)).await?;
+                }
+                anyhow::Ok(())
+            };
+            let Err(cause) = update.await else { return Ok(()) };
             Err((machine, self.follow_up(machine, cause, shared).await.context(self.describe(machine))))
         });
         self.explain(updates.buffer_unordered(NODES_AT_ONCE).collect().await, shared.edition.as_ref()).await
@@ -170,7 +181,7 @@ impl Operator {
             (Err((machine, cause)), Some(edition)) => Err(self.with_word_of(machine, edition, cause).await),
             (outcome, _) => outcome.map_err(|(_, cause)| cause),
         };
-        stream::iter(outcomes).map(explain).buffered(crate::operator::NODES_AT_ONCE).collect().await
+        stream::iter(outcomes).map(explain).buffered(NODES_AT_ONCE).collect().await
     }
 
     /// Tells a replaced machine that has come back, and says what a machine that is revoked needs.
@@ -225,7 +236,13 @@ impl Operator {
         simulator.control.revoke(self.map.revoked_certs.clone()).await
     }
 
-    async fn update_machine(&self, machine: MachineId, shared: &Shared) -> Result<()> {
+    /// False, and nothing is sent, if it lacks the last whole edition and gets no `turn`.
+    async fn update_machine<'a>(
+        &self,
+        machine: MachineId,
+        shared: &Shared,
+        turn: impl FnOnce() -> Option<SemaphorePermit<'a>>,
+    ) -> Result<bool> {
         let name = &self.map.machine_name(machine);
         let endpoint = self.machines[&machine].lock().await.endpoint.clone();
         let mut connection = timeout(UPDATE_LIMIT, endpoint.connect()).await.ok().context("no answer")??;
@@ -240,6 +257,12 @@ impl Operator {
             anyhow::Ok(reply)
         };
         let report: StatusReport = send(Request::get(STATUS_PATH)).await?.json()?;
+        let in_force = shared.edition.as_ref().zip(report.revision.editions.first());
+        let has_base = in_force.is_some_and(|(edition, id)| edition.deltas_after(id).is_some());
+        let turn = turn().filter(|_| !has_base);
+        if turn.is_none() && !has_base {
+            return Ok(false);
+        }
         let mut own = self.own_files(&peer, shared.inventory.machine(machine))?;
         let bundle = self.layout.node(name);
         let lacks_mask = report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoMask);
@@ -266,7 +289,7 @@ impl Operator {
         {
             self.check_awaits_nothing(reply.json()?)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// A bundle gets its own at the directory's next change.
