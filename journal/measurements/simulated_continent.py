@@ -17,8 +17,7 @@ import tomllib
 from collections import Counter
 from pathlib import Path
 
-from bugs.rig.tools import KEYBRAID
-
+KEYBRAID = os.environ.get("KEYBRAID", "keybraid")
 MAINLAND_KM = 6000
 """A round trip of 60 ms."""
 
