@@ -9,7 +9,7 @@ from bugs.rig import Faults, Shape, bug, bundle, links
 COUNT, LIMIT_MB = 250_000, 64
 
 
-@bug("P194", "fixed", seconds=25)
+@bug("P194", "open", "took .* MB", seconds=25)
 def its_peak_is_within_the_goal() -> Faults:
     with bundle(Shape({"a": ["alice"], "b": ["bob"]}, links("a-b", 100))) as net:
         net.install_all()

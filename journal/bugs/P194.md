@@ -1,8 +1,10 @@
-# P194: a whole edition of a million applications took 1 GB at each node
+# P194: an edition that enrols 250,000 applications at once can take a node past 256 MB
+
+**Known issue.** With a million applications a node takes about 200 MB in a whole edition. One that names 250,000 enrolments for the audit trails takes up to 100 MB more, and a read-only bundle about 1 GB in all. Enrol so many with `admin batch`.
 
 **Found by** [measuring deltas](../decisions/deltas.md#measured).
 
-**Causes and fixes.** [The decision](../decisions/whole-editions-at-a-million.md) has the figures.
+**Fixed in part.** Any whole edition took 1 GB. [The decision](../decisions/whole-editions-at-a-million.md) has the figures.
 
 | Cause | Fix |
 |---|---|
@@ -10,6 +12,6 @@
 | The records were parsed whole, and a node kept 500 bytes for each of its applications' keys | They are streamed too, and a key takes 20 bytes |
 | Locked memory stays with the arena of the thread that used it | All work on editions shares one arena |
 
-**Limits.** A read-only bundle keeps its changed files in memory, and so still needs about 1 GB. Under approvals a node reads its records whole when it is sent its own files.
+**What is left.** An edition is held as its text and as a list of its lines, and is copied to be checked and saved. The lines could be read from the text only as the trail takes them. A read-only bundle keeps its changed files in memory. Under approvals a node reads its records whole when it is sent its own files.
 
-**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`, with a quarter of the applications and no certificates.
+**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`, with a quarter of the applications and no certificates, all enrolled at once. They take 126 MB, from 185, and it allows 64.
