@@ -66,7 +66,11 @@ impl Lookup {
     }
 
     pub fn open(layout: &Layout) -> Option<Self> {
-        Self::open_even_if_stale(layout).filter(|lookup| lookup.made_from == sources(layout))
+        Self::open_even_if_stale(layout).filter(|lookup| !lookup.is_stale(layout))
+    }
+
+    pub fn is_stale(&self, layout: &Layout) -> bool {
+        self.made_from != sources(layout)
     }
 
     pub fn open_even_if_stale(layout: &Layout) -> Option<Self> {

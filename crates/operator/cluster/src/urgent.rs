@@ -2,13 +2,13 @@
 //! ahead, as an edition with nothing else, which needs no lock. It is saved first, so that whichever change comes next
 //! takes it in. Nodes then let go of that edition.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use keybraid_config::{Application, Edition, MAX_EDITIONS, NetworkMap, Revocations};
+use keybraid_config::{Application, Edition, MAX_EDITIONS, NetworkMap, Revocations, SharedFile};
 use keybraid_core::wire::AFTER_0_4;
 use keybraid_model::normal_name;
 use serde::{Deserialize, Serialize};
@@ -76,13 +76,17 @@ pub fn revoke_ahead(layout: &Layout, names: &[String]) -> Result<Option<SavedAhe
     let (wanted, mut entries) =
         (BTreeSet::from_iter(names.iter().map(|it| normal_name(it))), BTreeMap::new());
     for name in &wanted {
-        entries.extend(lookup.find(name)?.into_iter().map(|entry| (entry.0.name.clone(), entry)));
+        entries.extend(lookup.find(name)?.into_iter().map(|entry| (entry.0.name.clone(), entry.0)));
     }
-    entries.extend(amendments_of(&last, |name| wanted.contains(&normal_name(name)))?);
-    let enrolled = || entries.values().map(|entry| &entry.0).filter(|app| !app.revoked);
+    if lookup.is_stale(layout) {
+        entries.extend(signed_lines(layout, names)?.into_iter().map(|app| (app.name.clone(), app)));
+    }
+    let amended = amendments_of(&last, |name| wanted.contains(&normal_name(name)))?;
+    entries.extend(amended.into_iter().map(|(name, entry)| (name, entry.0)));
+    let enrolled = || entries.values().filter(|app| !app.revoked);
     let alike = BTreeMap::from_iter(enrolled().map(|app| (normal_name(&app.name), app)));
     let find = |name: &String| {
-        let exact = entries.get(name).map(|entry| &entry.0).filter(|app| !app.revoked);
+        let exact = entries.get(name).filter(|app| !app.revoked);
         Some((name.clone(), exact.or(alike.get(&normal_name(name)).copied())?))
     };
     let found: BTreeMap<String, &Application> = names.iter().filter_map(find).collect();
@@ -106,6 +110,16 @@ pub fn revoke_ahead(layout: &Layout, names: &[String]) -> Result<Option<SavedAhe
     let homes = found.values().flat_map(|app| app.recovery.iter().chain([&app.node])).cloned().collect();
     let operator = Operator::of_nodes(layout.clone(), map)?.into();
     Ok(Some(SavedAhead { names: found.into_keys().collect(), edition, homes, operator }))
+}
+
+/// Those with exactly these names. The sorted copy is made a second or two after the edition that takes in their deltas.
+fn signed_lines(layout: &Layout, names: &[String]) -> Result<Vec<Application>> {
+    let text = files::read(&layout.edition_folder().join(SharedFile::Directory.name()))?;
+    let starts = names.iter().map(|name| Ok(format!("{{\"name\":{}", serde_json::to_string(name)?)));
+    let starts: HashSet<String> = starts.collect::<Result<_>>()?;
+    let is_named =
+        |line: &&str| line.split_once(",\"node\":").is_some_and(|(start, _)| starts.contains(start));
+    text.lines().filter(is_named).map(|line| Ok(serde_json::from_str(line)?)).collect()
 }
 
 impl SavedAhead {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use keybraid_config::spread::Pieces;
 use keybraid_config::{
-    Delta, Edition, Folder, Head, Loaded, PieceText, Refused, Revision, SharedFile, Spool, Update, amended,
-    change, erase_masks_before, expecting, revoked_by, save_editions, setting_aside,
+    Delta, Edition, Folder, Head, Loaded, PieceText, Refused, Revision, SharedFile, Spool, Update, Vouched,
+    amended, change, erase_masks_before, expecting, revoked_by, save_editions, setting_aside,
 };
 use keybraid_https::Server;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
@@ -75,6 +75,7 @@ impl Reconfigurer {
     /// `from` is whoever brought the update. Each step runs in a task of its own once its turn has come, so a
     /// caller who hangs up leaves nothing half done, and nothing waiting.
     pub async fn apply(self: Arc<Self>, update: Update, from: String) -> Result<Revision, Refused> {
+        let only_revokes = update.editions.first().is_some_and(Vouched::only_revokes_applications);
         let apply = async {
             if let Some(deltas) = update
                 .deltas_beyond(&self.current().editions)
@@ -90,6 +91,8 @@ impl Reconfigurer {
         apply.await.inspect_err(|refused| match refused {
             // Another node offers the edition first, and the files when it is asked for them.
             Refused::Lacks(_) if is_from_a_node(&from) => {}
+            // It follows no edition, and has done all that it was for.
+            Refused::Stale(_) if only_revokes => {}
             _ => self.log.warn(format!("refused a change from {from}: {refused}")),
         })
     }

@@ -12,11 +12,15 @@ use super::*;
 /// Each is waited for 30 s. Sixteen at a time, the last machine's turn would come after two minutes.
 #[tokio::test]
 async fn machines_that_hang_keep_a_change_from_no_other() {
-    let mut net = Net::prepare(&chain(80, 400.0), Options::default());
+    let net = Net::prepare(&chain(80, 400.0), Options::default());
     let settings = |node| std::fs::read_to_string(net.layout().node(&format!("n{node}")).config()).unwrap();
     let listen = |node| TcpListener::bind(NodeSettings::parse(&settings(node)).unwrap().api_listen).unwrap();
     let _hung = Vec::from_iter((0..79).map(listen));
-    net.restart("n79");
+    let config = net.layout().node("n79").config();
+    let _node = Daemon::start(
+        &[KEYBRAID, "node", "--config", config.to_str().unwrap()],
+        &config.with_extension("log"),
+    );
     net.status("n79").await;
     let mut command = Command::new(KEYBRAID);
     command.args(["admin", "drain", "n1", "--dir"]).arg(net.dir()).stderr(Stdio::null());

@@ -67,3 +67,20 @@ async fn in_a_stream_a_revocation_overtakes_only_the_changes_to_others() {
     until_taken_in(&net).await;
     Pair::enrolled(net.dir(), "alice", "carol").rekey().await;
 }
+
+#[tokio::test]
+async fn a_revocation_goes_ahead_before_a_whole_edition_has_its_sorted_copy() {
+    let net = large().await;
+    let path = net.dir().join("edition/lookup");
+    let before = std::fs::read(&path).unwrap();
+    ["admin enrol dave --node east", "admin sync"]
+        .iter()
+        .for_each(|words| _ = run_in(net.dir(), words).succeeds());
+    std::fs::write(path, before).unwrap();
+    let (dave, held) = (App::enrolled(net.dir(), "dave"), lock(&net));
+    assert!(is_admitted(&dave).await);
+    let mut revoke = begin(&net, &["revoke", "dave"]);
+    until("he is shut out", async || !is_admitted(&dave).await).await;
+    drop(held);
+    assert!(revoke.wait().unwrap().success());
+}

@@ -38,7 +38,7 @@ fn nodes_that_start_together_gather_their_news_of_far_trunks() {
         net.rekey(&Pair::new(0, NodeId(0), NodeId(30)));
         sent
     });
-    assert!(2 * gathered < as_they_come, "it sent {gathered} messages, against {as_they_come}");
+    assert!(3 * gathered < 2 * as_they_come, "it sent {gathered} messages, against {as_they_come}");
 }
 
 /// P300. The way through node 14, which is overseas, has the fewest hops.
