@@ -162,7 +162,7 @@ pub fn simulate(
     run.world.flush_devices();
     run.until(end);
     while run.pairs.is_busy() && run.world.now() < end + LAST_CHANCE {
-        run.until(run.world.now() + SECOND / 100);
+        run.until_on(pool.as_ref(), run.world.now() + SECOND / 100);
     }
 
     let Runner { world, observer, .. } = run;
