@@ -193,3 +193,18 @@ fn a_call_that_queues_behind_a_long_turn_is_refused_in_time() {
     ask_behind(100);
     ask_behind(4_000_000);
 }
+
+#[test]
+fn a_pairs_second_call_waits_for_no_bind() {
+    let mut net = Net::warm();
+    net.world().sync_time = 60 * MILLISECOND;
+    let other = Pair::new(1, A, R4);
+    net.within(5 * SECOND, |net| net.ask(&other).is_ok());
+    let [_, second] = [1, 2].map(|token| {
+        net.wait(SECOND);
+        let asked = net.now();
+        net.ask(&Pair::a_to_b().with(|it| it.retry = Some([token; 16]))).unwrap();
+        net.now() - asked
+    });
+    assert!(second < 90 * MILLISECOND, "it took {second} µs");
+}

@@ -31,6 +31,14 @@ impl Supply {
         if now < self.next_top_up || !shared.shipping.has_room(now) {
             return;
         }
+        // A call with a token cannot be issued early, so on a slow disk a first request must show that more will come.
+        if self.demand.is_young(now)
+            && self.demand.per_second(now) > 0.0
+            && super::may_issue_early(cx.env, shared)
+            && !self.demand.is_predictable(now)
+        {
+            self.demand.hint(now, 0, true);
+        }
         let unbound = self.lots.bytes() + shared.shipping.bytes_for(&Purpose::Working);
         let (held, announced) = (bound_bytes + unbound, announced_bytes + unbound);
         let put_off = self.put_off_at_level.take();
