@@ -13,7 +13,7 @@ use crate::stock::context::Context;
 use crate::stock::order::Order;
 use crate::stock::shared::Shared;
 use crate::stock::supply::shipping::is_settling;
-use crate::{MILLISECOND, Micros, Refusal, SECOND};
+use crate::{MILLISECOND, Micros, Priority, Refusal, SECOND};
 
 /// The most keys that are bound ahead, and the most in one message.
 const MAX_AHEAD: u32 = 32_768;
@@ -81,7 +81,9 @@ impl Source {
             match refusal {
                 Some(refusal) => {
                     let tuning = cx.env.config.limits.tuning;
+                    // No guaranteed call gives way to another.
                     if refusal == Refusal::Shortage
+                        && shared.id.grade.priority != Priority::Guaranteed
                         && self.supply.demand.is_in_lasting_shortage(tuning, cx.env.now)
                     {
                         let between_bursts_s = cx.carrier.levels().longest_period() as f32 / SECOND as f32;
