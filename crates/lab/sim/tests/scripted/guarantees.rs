@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keybraid_bugs::timing_bug;
+use keybraid_bugs::open_bug;
 use keybraid_core::{
     AlarmKind, AlarmSubject, Guarantee, Guarantees, Lanes, MILLISECOND, NodeId, Priority, SECOND, Served,
     book,
@@ -158,8 +158,8 @@ fn a_critical_slaves_backlog_follows_it_without_taking_a_guarantees_key() {
 }
 
 /// P761. Every 20 s, twelve pairs take one of the largest keys each. A critical pair asks for more than the links make.
-#[test]
-fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
+/// Returns how many were refused in the first round, which depends on what the flood has just left in the links.
+fn ask_at_one_moment(flood_s: u32) -> usize {
     let (mut net, critical) = (Net::warm(), of_class(99, Priority::Critical, 1000));
     let pairs = Vec::from_iter((0..12).map(|number| of_class(number, Priority::Normal, 1024)));
     let flood = |net: &mut Net, seconds| {
@@ -168,7 +168,7 @@ fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
             net.wait(100 * MILLISECOND);
         }
     };
-    flood(&mut net, 90);
+    flood(&mut net, flood_s);
     assert!(guarantee_each(&mut net, &pairs, 512, [None; 2]));
     let [first, later @ ..] = [1, 22, 20, 20, 20].map(|seconds| {
         flood(&mut net, seconds);
@@ -176,5 +176,11 @@ fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
         calls.into_iter().filter(|(pair, call)| net.finish_asking(pair, *call).unwrap().is_err()).count()
     });
     assert_eq!(later, [0; 4]);
-    timing_bug("P761", "yet to save", || assert_eq!(first, 0, "the links have yet to save their keys"));
+    first
+}
+
+#[test]
+fn pairs_that_ask_at_one_moment_are_all_served_in_a_shortage() {
+    let refused = (90..110).map(ask_at_one_moment).find(|refused| *refused > 0);
+    open_bug("P761", "yet to save", || assert_eq!(refused, None, "the links have yet to save their keys"));
 }
