@@ -12,6 +12,6 @@
 | The records were parsed whole, and a node kept 500 bytes for each of its applications' keys | They are streamed too, and a key takes 20 bytes |
 | Locked memory stays with the arena of the thread that used it | All work on editions shares one arena |
 
-**What is left.** An edition is held as its text and as a list of its lines, and is copied to be checked and saved. The lines could be read from the text only as the trail takes them. A read-only bundle keeps its changed files in memory. Under approvals a node reads its records whole when it is sent its own files.
+**What is left.** An edition is held as its text and as a list of its lines, and is copied to be checked and saved. Saving three of the copies gained nothing. The lines could be read from the text only as the trail takes them. A read-only bundle keeps its changed files in memory. Under approvals a node reads its records whole when it is sent its own files.
 
-**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`, with a quarter of the applications and no certificates, all enrolled at once. They take 126 MB, from 185, and it allows 64.
+**Test.** `bugs/cases/p194_memory_in_a_whole_edition.py`, with a quarter of the applications and no certificates, all enrolled at once. They take 126 to 138 MB, from 185, or about 90 if the allocator can give memory back. It allows 64.

@@ -1,0 +1,39 @@
+# What grows with a continent
+
+## The problem
+
+A minute of 5,000 nodes should simulate in ten on 32 cores, and the median node should spend at most 1.5 times what it does among 500. No such run had ended.
+
+## Profiles
+
+Seed 11, with 30 s of head start, 20 s of traffic and three faults, at `9f06c6ed`. The host's load was over 100, so CPU times include its cache misses, and wall times mean nothing.
+
+| Nodes | CPU, s | Median node: CPU in µs, packets and bytes, each second | Busiest node's CPU |
+|---|---|---|---|
+| 250 | 86 | 11,400; 236; 45,500 | |
+| 500 | 209 | 13,800; 257; 47,900 | |
+| 1,000 | 510 | 15,800; 263; 51,100 | 196,000 |
+
+The profile is flat, and the same at each size: no function of the core has over 2.5%. About 15% is on the one thread that orders the turns. What grows showed only in the first seconds of 5,000 nodes.
+
+## Changes
+
+**News of far trunks.** Every trunk has several urgent reports as it starts, and each node sent a packet for each. In a map with areas, a node now passes on eight at once and then one packet every 10 ms.
+These are the first 2 s after a start with almost no traffic, once each. The second column also keeps the longest period between bursts, which was 5.6% of that CPU at 5,000 nodes, and has other changes to the core that landed between the two builds.
+
+| Nodes | Median packets a second; CPU, before | After |
+|---|---|---|
+| 500 | 666; 12 s | 620; 13 s |
+| 1,000 | 706; 30 s | 654; 29 s |
+| 5,000 | 1,422; 499 s | 716; 272 s |
+
+**The ordering thread.** [Turns](simulator-threads.md) are handed out in batches every 25 µs, in place of a task for each. Copies for the checker, the reading of packets and the dropping of unread commits have moved into the turn.
+The agenda sorts only its next 256 µs, and its events are smaller. A run's last calls use the threads too. These were not timed, alone or together, for want of a quiet machine.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Skip wake-ups that the machine no longer wants | They are 3% to 6% of turns, and skipping them would change every history. |
+| Search the backbone first, for a route to a new city | By calculation such searches are 5% of a median node's CPU at 5,000 nodes, and it would change routes. |
+| Wake only the stocks that a sync concerns | The hub runs every waiting stock after each sync. That is the suspect for its CPU, by reading only. |
