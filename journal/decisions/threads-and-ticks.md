@@ -3,7 +3,7 @@
 **Problem.** `four-cores` gives about 23,000 rekeys a second, where TLS and HTTP alone give 108,000, and Tidewater takes 5 cores for 3,000.
 The aim was twice the rate of `e6b9ed0f`, and 0.6 of its CPU on Tidewater.
 
-**Outcome.** No change to threads, wake-ups or ticks was a clear gain, so none is in the code. The patches are against `51690d1a`: [ticks and quiet receipts](../unfinished/ticks.patch), and on top of that [the engine's thread](../unfinished/engine-thread.patch).
+**Outcome.** No change to threads, wake-ups or ticks was a clear gain, so none was kept then. Quiet receipts were [later](fewer-turns.md). The patches are against `51690d1a`: [ticks and quiet receipts](../unfinished/ticks.patch), and on top of that [the engine's thread](../unfinished/engine-thread.patch).
 
 Unless it says otherwise, a figure is from a quiet 32-core AMD EPYC virtual machine, with files in memory and a release build of 16 codegen units. Variants ran at once on separate cores, and changed places for each of three runs.
 Runs were 7 to 12 s, not the 90 that the targets ask for. Neighbouring runs of one build differ by up to a tenth. Every key was checked, and one run there had violations: it is marked. So had two runs of `steady` that a busy host starved. None of those was examined.
