@@ -286,6 +286,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1800](L1800.md): a standby lacks the audit entries of a commit that outlasts its session
 - [L2000](L2000.md): a node that is between two recorders gives slaves keys with one copy of their audit entries
 - [L2001](L2001.md): after a restart, a busy pair loses a key that its slave has only just read or asked for again
+- [L2125](L2125.md): after `finalise` and a move, a key from 0.4.0 was refused to a SKIP slave
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -613,6 +614,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W1941](W1941.md): in a shortage the dashboard lists equal links, and not the one to upgrade
 - [W2020](W2020.md): a restart that waits for its recorder says that too few witnesses answer
 - [W2080](W2080.md) (**limit**): a key that waits across its master's move and a restart can be marked as single-path although it took two
+- [W2122](W2122.md): a read-only bundle with a key from `request` answers every change with 500
+- [W2123](W2123.md): `explain` gives the wrong step for four faults
+- [W2124](W2124.md): `doctor --config` passes some machines that are short of CPU
 
 ## Replies that are lost
 
@@ -704,7 +708,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
-- [S88](S88.md): a shielded pair within a site can get no large batches if all other sites are far
+- [S88](S88.md) (**open**): a shielded pair within a site gets no keys if it asks for too many and all other sites are far
 - [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): a site among a minority of its witnesses stops if its standby restarts
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
@@ -766,7 +770,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S749](S749.md): adding a child to an IPsec tunnel stops the children that were up
 - [S750](S750.md): a forked Python process's own client never connects, if its parent was waiting for DNS
 - [S766](S766.md): the runbook for a lost site stops the streams that were recovered
-- [S796](S796.md) (**open**): three seeds of the fault search stall, with no proved cause
+- [S796](S796.md): some seeds of the fault search stalled, with no proved cause
 - [S797](S797.md): takeovers miss rekeys on machines that are short of CPU
 - [S798](S798.md) (**open**): a site is not recovered if its recorder is lost too, or its line loses 20% to 30%
 - [S905](S905.md): keys of refused calls stop a pair once the slow disk is replaced
@@ -816,6 +820,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1745](S1745.md): for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
 - [S1820](S1820.md): after an evacuation with a backlog, a site's machines took over from each other without end
 - [S1980](S1980.md): one peer can take all of a proxy's connections
+- [S2121](S2121.md): a node that stops during a call to its token crashes
 
 ## Not served in 200 ms, or not refused at once
 
@@ -873,15 +878,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P53](P53.md): longer check values cost capacity where key is thin
 - [P110](P110.md): bulk is refused on young links that have key to spare
 - [P111](P111.md): a survivor lost a tie to its dead heir's ballot
-- [P140](P140.md) (**open**): lost shielded keys go back slowly over a thin, dry link
+- [P140](P140.md): lost shielded keys went back slowly over a thin, dry link
 - [P193](P193.md): retiring one link suspends guarantees that would have survived its cut
-- [P194](P194.md): a whole edition of a million applications took 1 GB at each node
+- [P194](P194.md) (**open**): an edition that enrols 250,000 applications at once can take a node past 256 MB
 - [P195](P195.md): with a million applications, a revocation could take 20 s
 - [P196](P196.md): guaranteed keys are refused in a cut that follows another link's repair
 - [P210](P210.md): greedy pairs took a modest far pair's keys
-- [P212](P212.md) (**open**): in a shortage on bursty links, modest pairs lose up to 7%
+- [P212](P212.md): in a shortage on bursty links, modest pairs lost up to 7%
 - [P250](P250.md): key went by one path while its destination changed machines
-- [P260](P260.md) (**open**): after a lost disk, pairs can get `shortage` for 1.3 s
+- [P260](P260.md): after a lost disk, pairs could get `shortage` for 1.3 s
 - [P300](P300.md): a mainland pair's second lane went overseas
 - [P301](P301.md): keys bound ahead drained the trunks that calls needed
 - [P302](P302.md): after a takeover, a stock's only key waited for another
@@ -895,7 +900,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P410](P410.md) (**open**): on slow disks, a flood of large calls makes critical ones miss
 - [P420](P420.md): a restarted node's first refusals were late
 - [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers wait with no refusal
-- [P530](P530.md) (**open**): a gateway refuses calls once syncs take over 10 ms
+- [P530](P530.md) (**open**): a gateway refuses calls once syncs take over 20 ms
 - [P531](P531.md) (**open**): slow disks and lossy lines get some calls refused
 - [P550](P550.md): at 97.5% of the bound, up to 0.17% of rekeys are missed
 - [P560](P560.md) (**open**): a restart with a backlog can make refusals 40 ms late
@@ -931,6 +936,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1341](P1341.md): a gateway with an empty book refuses a restricted pair's void for good
 - [P1400](P1400.md): a planned hand-over stopped pairs within a site that use tokens
 - [P1542](P1542.md): a local shortage left its worst pair of sites just under 80% of a fair share
+- [P2040](P2040.md) (**open**): a cut that spreads from peer to peer can cost a covered site a rekey
 
 ## Checks that judge wrongly
 
@@ -955,7 +961,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T560](T560.md): the search takes two kinds of timely refusal for a hang
 - [T780](T780.md) (**open**): one known issue has only a test that passes whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
-- [T782](T782.md) (**open**): some tests on real processes pass a needless refusal
+- [T782](T782.md): some tests on real processes passed a needless refusal
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
 - [T1351](T1351.md): the search counts a key as kept by a second copy that no node has heard of
 - [T1354](T1354.md): the search gives a recovered slave too little reading to move on from a key
