@@ -3,8 +3,9 @@
 //! A standby gets them in the node's commits. A recorder gets them as they change, so that its sync need not queue behind
 //! this machine's. But a fact that another node could act on is **withheld** until its commit has got [far enough](crate::commit_order).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
+use foldhash::fast::FixedState;
 use serde_bytes::ByteBuf;
 
 use crate::RecordKey;
@@ -25,7 +26,9 @@ pub(crate) enum Fate {
     Lost,
 }
 
-type Changes = BTreeMap<RecordKey, Option<Vec<u8>>>;
+/// `None` deletes the fact.
+type Value = Option<Vec<u8>>;
+type Changes = HashMap<RecordKey, Value, FixedState>;
 
 /// The facts that wait for one commit.
 struct Withheld {
@@ -33,14 +36,16 @@ struct Withheld {
     level: Level,
     /// The last ticket that covers none of them.
     after: Ticket,
-    names: BTreeSet<RecordKey>,
-    changes: Changes,
+    /// Each with its last change, if it has had one.
+    names: HashMap<RecordKey, Option<Value>, FixedState>,
 }
 
 #[derive(Default)]
 pub(crate) struct Facts {
     /// `None` while no recorder is to be sent them.
     unsent: Option<Changes>,
+    /// The rest of those that are being [taken](Self::take_changes), in the order of their names.
+    leaving: std::vec::IntoIter<(RecordKey, Value)>,
     withheld: VecDeque<Withheld>,
     /// What this recorder has been sent once more than it changed. Retries must not fill its line with the same again.
     repeated: Changes,
@@ -67,8 +72,10 @@ impl Facts {
                 true => self.repeated.insert(name.clone(), value.clone()),
                 false => self.repeated.remove(&name),
             };
-            let withheld = self.withheld.iter_mut().rfind(|it| it.names.contains(&name));
-            withheld.map_or(unsent, |it| &mut it.changes).insert(name, value);
+            match self.withheld.iter_mut().rev().find_map(|it| it.names.get_mut(&name)) {
+                Some(withheld) => *withheld = Some(value),
+                None => _ = unsent.insert(name, value),
+            }
         }
     }
 
@@ -77,11 +84,11 @@ impl Facts {
         match self.withheld.back_mut().filter(|last| last.commit == commit) {
             Some(last) => {
                 last.level = last.level.max(level);
-                last.names.insert(name);
+                last.names.entry(name).or_default();
             }
             None => {
-                let (names, changes) = ([name].into(), Changes::new());
-                self.withheld.push_back(Withheld { commit, level, after: self.drawn, names, changes })
+                let names = HashMap::from_iter([(name, None)]);
+                self.withheld.push_back(Withheld { commit, level, after: self.drawn, names })
             }
         }
     }
@@ -89,7 +96,7 @@ impl Facts {
     pub fn release(&mut self, has_reached: impl Fn(u64, Level) -> bool) {
         while let Some(released) = self.withheld.pop_front_if(|it| has_reached(it.commit, it.level)) {
             if let Some(unsent) = &mut self.unsent {
-                unsent.extend(released.changes);
+                unsent.extend(released.names.into_iter().filter_map(|(name, value)| Some((name, value?))));
             }
         }
     }
@@ -124,7 +131,7 @@ impl Facts {
     }
 
     pub fn withholds(&self, name: &RecordKey) -> bool {
-        self.withheld.iter().any(|it| it.names.contains(name))
+        self.withheld.iter().any(|it| it.names.contains_key(name))
     }
 
     /// One that is released once all that is withheld now has been.
@@ -145,21 +152,27 @@ impl Facts {
 
     /// A session with a recorder has begun, or the last has ended.
     pub fn set_recorded(&mut self, is_recorded: bool) {
-        (self.unsent, self.repeated) = (is_recorded.then(BTreeMap::new), BTreeMap::new());
-        self.withheld.iter_mut().for_each(|it| it.changes.clear());
+        (self.unsent, self.leaving, self.repeated) =
+            (is_recorded.then(Changes::default), <_>::default(), <_>::default());
+        self.withheld.iter_mut().flat_map(|it| it.names.values_mut()).for_each(|value| *value = None);
         if is_recorded {
             self.lost = self.drawn;
         }
     }
 
     pub fn has_changes(&self) -> bool {
-        self.unsent.as_ref().is_some_and(|unsent| !unsent.is_empty())
+        self.leaving.len() > 0 || self.unsent.as_ref().is_some_and(|unsent| !unsent.is_empty())
     }
 
     pub fn take_changes(&mut self, most_bytes: usize) -> Vec<Change> {
+        if let Some(unsent) = self.unsent.as_mut().filter(|_| self.leaving.len() == 0) {
+            let mut all = Vec::from_iter(std::mem::take(unsent));
+            all.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+            self.leaving = all.into_iter();
+        }
         let (mut changes, mut bytes) = (Vec::new(), 0);
         while bytes < most_bytes
-            && let Some((name, value)) = self.unsent.as_mut().and_then(BTreeMap::pop_first)
+            && let Some((name, value)) = self.leaving.next()
         {
             bytes += name.len() + value.as_ref().map_or(0, Vec::len);
             changes.push((ByteBuf::from(name), value.map(ByteBuf::from)));

@@ -10,6 +10,7 @@ use super::messages::Call;
 use super::port::Port;
 use super::{Machine, State};
 use crate::env::STARVED_SLACK;
+use crate::numbered::Numbered;
 use crate::{
     Denied, EndedWait, IssueRequest, MILLISECOND, Micros, Node, Output, Progress, Refusal, RequestId, SECOND,
     Served,
@@ -25,7 +26,7 @@ const STORED_WITHIN: Micros = 2 * SECOND;
 #[derive(Default)]
 pub(super) struct Calls {
     /// Each with when it came to the site.
-    unanswered: BTreeMap<RequestId, (Micros, Call)>,
+    unanswered: Numbered<(Micros, Call)>,
     oldest_first: BTreeSet<(Micros, RequestId)>,
     /// Only slaves' calls are left up to this one.
     spared_to: Option<(Micros, RequestId)>,
@@ -57,13 +58,13 @@ impl Calls {
     }
 
     fn enter(&mut self, id: RequestId, came: Micros, call: &Call) {
-        self.unanswered.insert(id, (came, call.clone()));
+        self.unanswered.insert(id.0, (came, call.clone()));
         self.oldest_first.insert((came, id));
     }
 
     /// Returns whether it was there.
     fn remove(&mut self, id: RequestId) -> bool {
-        self.unanswered.remove(&id).is_some_and(|(came, _)| self.oldest_first.remove(&(came, id)))
+        self.unanswered.remove(id.0).is_some_and(|call| self.oldest_first.remove(&(call.0, id)))
     }
 
     pub fn forget_stored(&mut self, now: Micros, has_been_serving: bool) {
@@ -80,7 +81,7 @@ impl Calls {
     /// For a node that has yet to get them. It spends no key on one that this machine has refused by then.
     pub fn unanswered(&self, now: Micros) -> impl Iterator<Item = Call> {
         let read = self.read.iter().map(|(_, call)| call.clone());
-        read.chain(self.unanswered.values().map(move |(came, call)| match call.clone() {
+        read.chain(self.unanswered.iter().map(move |(_, (came, call))| match call.clone() {
             Call::Issue(id, request) => Call::Issue(
                 id,
                 IssueRequest { waited: (now - came).saturating_sub(request.queued), ..request },
@@ -107,7 +108,7 @@ impl Calls {
             && port.reached(came + DEADLINE)
         {
             self.spared_to = Some((came, id));
-            if matches!(self.unanswered[&id], (_, Call::Issue(..))) {
+            if matches!(self.unanswered.get(id.0), Some((_, Call::Issue(..)))) {
                 self.refuse(port, id, Refusal::Overloaded);
             }
         }

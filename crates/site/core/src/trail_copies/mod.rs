@@ -6,13 +6,17 @@
 
 mod spilled;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::hash_map::Entry as Slot;
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 pub(crate) use spilled::Page;
 use spilled::Spilled;
 
+use crate::numbered::Numbered;
 use crate::{AuditEntry, AuditEvent, KeyId, Micros, Secret, ShortFingerprint, encoding};
 
 /// Once so many wait, half of them are spilled.
@@ -49,8 +53,8 @@ impl Waiting {
 #[derive(Default)]
 pub(crate) struct TrailCopies {
     /// All that no recorder is known to have stored, but for those that are spilled.
-    waiting: BTreeMap<Serial, Waiting>,
-    by_key: BTreeSet<(KeyId, Serial)>,
+    waiting: Numbered<Waiting>,
+    by_key: HashMap<KeyId, SmallVec<[Serial; 2]>, FixedState>,
     /// Later ones, each with its commit, while a standby is all that they wait for. No reply need look at these.
     for_standby: VecDeque<(AuditEntry, u64)>,
     next: Serial,
@@ -119,7 +123,8 @@ impl TrailCopies {
     pub fn take_sheaf(&mut self) -> std::vec::IntoIter<(Serial, Secret)> {
         let mut sheaves = Vec::new();
         while self.is_wanted
-            && let Some((&first, _)) = self.waiting.range(self.unsaved_from..).next()
+            && let Some(first) =
+                self.waiting.range(self.unsaved_from..self.next).map(|(serial, _)| serial).next()
         {
             self.unsaved_from = self.next.min(first + MOST_PER_SHEAF as u64);
             let entries = self.waiting.range(first..self.unsaved_from).map(|(_, it)| &it.entry).collect();
@@ -141,7 +146,7 @@ impl TrailCopies {
     }
 
     fn keep(&mut self, serial: Serial, entry: AuditEntry, commit: u64, is_old: bool) {
-        self.by_key.insert((entry.id.untagged(), serial));
+        self.by_key.entry(entry.id.untagged()).or_default().push(serial);
         self.waiting.insert(serial, Waiting { entry, commit, is_at_standby: false, is_hurried: false });
         if is_old { &mut self.backlog } else { &mut self.fresh }.insert(serial);
     }
@@ -154,13 +159,13 @@ impl TrailCopies {
         let oldest = self.waiting.iter().take_while(|(_, it)| it.commit <= self.durable);
         let oldest = oldest.filter(|(_, it)| !it.is_hurried).take(MOST_IN_MEMORY / 2);
         let (serials, times): (Vec<_>, Vec<_>) =
-            oldest.map(|(serial, it)| (*serial, it.entry.unix_ms)).unzip();
+            oldest.map(|(serial, it)| (serial, it.entry.unix_ms)).unzip();
         if serials.len() < MOST_IN_MEMORY / 2 {
             return None;
         }
         let time = *times.iter().min()?..times.iter().max()?.saturating_add(1);
         serials.into_iter().for_each(|serial| self.forget(serial));
-        self.unstored.retain(|(_, serial)| self.waiting.contains_key(serial));
+        self.unstored.retain(|(_, serial)| self.waiting.get(*serial).is_some());
         let name = self.next;
         (self.next, self.unsaved_from) = (name + 1, name + 1);
         self.spilled.insert(name, time.clone());
@@ -171,8 +176,13 @@ impl TrailCopies {
     }
 
     fn forget(&mut self, serial: Serial) {
-        let Some(forgotten) = self.waiting.remove(&serial) else { return };
-        self.by_key.remove(&(forgotten.entry.id.untagged(), serial));
+        let Some(forgotten) = self.waiting.remove(serial) else { return };
+        if let Slot::Occupied(mut of_key) = self.by_key.entry(forgotten.entry.id.untagged()) {
+            of_key.get_mut().retain(|other| *other != serial);
+            if of_key.get().is_empty() {
+                of_key.remove();
+            }
+        }
         self.fresh.remove(&serial);
         self.backlog.remove(&serial);
         if let Some((&first, &end)) = self.sheaves.range(..=serial).next_back()
@@ -191,13 +201,13 @@ impl TrailCopies {
     pub fn let_reply_go(&mut self, ids: impl IntoIterator<Item = KeyId>) -> bool {
         let mut are_stored = true;
         for id in ids.into_iter().map(KeyId::untagged) {
-            for (_, serial) in self.by_key.range((id, 0)..=(id, Serial::MAX)) {
+            for serial in self.by_key.get(&id).into_iter().flatten() {
                 let is_covered = |it: &Waiting| {
                     it.is_at_standby
                         || self.has_standby && it.commit > self.durable
                         || it.delivery().is_some_and(|it| self.delivered.contains(&it))
                 };
-                let Some(it) = self.waiting.get_mut(serial).filter(|it| !is_covered(it)) else { continue };
+                let Some(it) = self.waiting.get_mut(*serial).filter(|it| !is_covered(it)) else { continue };
                 are_stored = false;
                 if !std::mem::replace(&mut it.is_hurried, true) {
                     self.wants_sync = true;
@@ -219,11 +229,10 @@ impl TrailCopies {
         } else {
             while self.for_standby.pop_front_if(|(_, commit)| *commit <= self.durable).is_some() {}
             self.spent.extend(self.spilled.give_up());
-            while let Some((&serial, _)) =
-                self.waiting.first_key_value().filter(|(_, it)| it.commit <= self.durable)
-            {
-                self.forget(serial);
-            }
+            let ended = self.waiting.iter().take_while(|(_, it)| it.commit <= self.durable);
+            Vec::from_iter(ended.map(|(serial, _)| serial))
+                .into_iter()
+                .for_each(|serial| self.forget(serial));
         }
     }
 
@@ -234,7 +243,7 @@ impl TrailCopies {
             self.keep_those_for_standby();
         }
         let ended =
-            self.waiting.range_mut(self.uncommitted_from..).take_while(|(_, it)| it.commit <= self.durable);
+            self.waiting.since_mut(self.uncommitted_from).take_while(|(_, it)| it.commit <= self.durable);
         for (serial, it) in ended {
             (it.is_at_standby, self.uncommitted_from) = (has_standby && it.commit > 0, serial + 1);
         }
@@ -243,8 +252,8 @@ impl TrailCopies {
     /// What the last recorder may not have stored goes to the next. Replies that wait will ask for theirs again.
     pub fn on_new_session(&mut self) {
         self.keep_those_for_standby();
-        self.waiting.values_mut().for_each(|it| it.is_hurried = false);
-        self.backlog = self.waiting.keys().copied().collect();
+        self.waiting.since_mut(0).for_each(|(_, it)| it.is_hurried = false);
+        self.backlog = self.waiting.iter().map(|(serial, _)| serial).collect();
         (self.fresh, self.unstored, self.wants_sync, self.is_far) = Default::default();
         self.time_to_spare = None;
     }
@@ -284,7 +293,7 @@ impl TrailCopies {
         taken.reverse();
         taken.extend(std::iter::from_fn(|| self.fresh.pop_first()).take(most_fresh));
         self.unstored.extend(taken.iter().map(|serial| (number, *serial)));
-        taken.iter().map(|serial| self.waiting[serial].entry.clone()).collect()
+        taken.iter().map(|serial| self.waiting.get(*serial).expect("it waits").entry.clone()).collect()
     }
 
     /// Returns whether that is news.
@@ -292,7 +301,7 @@ impl TrailCopies {
         self.is_far = is_far;
         let before = self.unstored.len();
         while let Some((_, serial)) = self.unstored.pop_front_if(|(sent, _)| *sent <= number) {
-            self.delivered.extend(self.waiting.get(&serial).filter(|_| is_far).and_then(Waiting::delivery));
+            self.delivered.extend(self.waiting.get(serial).filter(|_| is_far).and_then(Waiting::delivery));
             self.forget(serial);
         }
         self.delivered.drain(..self.delivered.len().saturating_sub(if is_far { MOST_PER_SHEAF } else { 0 }));

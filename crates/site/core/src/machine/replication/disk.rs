@@ -13,6 +13,7 @@ use crate::machine::port::Port;
 use crate::stock::{Ledger, Overwritten, Preload, stocks_in_log};
 use crate::succession::Place;
 use crate::view::register::Note;
+use crate::wire::StockId;
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
@@ -117,15 +118,18 @@ impl Disk {
 
     /// Whether `batch` changes a stock of which this disk pledges keys to an heir.
     pub fn is_pledged(&self, batch: &Batch) -> bool {
-        let has_pledge =
-            |stock| self.records().is_some_and(|it| it.contains_key(&Record::Pledge(stock).key()));
-        batch.writes.iter().any(|(key, value)| match (journal::decode(key), value) {
-            (Some(Record::Key(stock, _) | Record::Page(stock, _) | Record::Pledge(stock)), _) => {
-                has_pledge(stock)
-            }
-            (Some(Record::Log(_)), Some(log)) => stocks_in_log(log.expose()).any(has_pledge),
-            _ => false,
-        })
+        let Some(records) = self.records() else { return false };
+        let has_pledge = |stock| records.contains_key(&Record::Pledge(stock).key());
+        let any = StockId { source: NodeId(0), destination: NodeId(0), grade: Default::default() };
+        let kind = Record::Pledge(any).key()[0];
+        records.range(vec![kind]..vec![kind + 1]).next().is_some()
+            && batch.writes.iter().any(|(key, value)| match (journal::decode(key), value) {
+                (Some(Record::Key(stock, _) | Record::Page(stock, _) | Record::Pledge(stock)), _) => {
+                    has_pledge(stock)
+                }
+                (Some(Record::Log(_)), Some(log)) => stocks_in_log(log.expose()).any(has_pledge),
+                _ => false,
+            })
     }
 
     /// Makes `batch` take the disk to this place, or with none say that it is past its last.

@@ -7,6 +7,8 @@
 //! | Either       | `HandedOver` | Some node has written a reply with it                         |
 //! | `HandedOver` | `Taken`      | That has been read under a token, or its connection closed    |
 
+use smallvec::SmallVec;
+
 use crate::RetryToken;
 use crate::api::{CLOSED, CLOSED_LATE};
 use crate::slaves_token::is_same_call;
@@ -22,7 +24,7 @@ pub(crate) enum Stage {
     InReply,
     HandedOver,
     /// There is at least one token. They are only ever added to, so copies agree in whatever order they hear of them.
-    Taken(Vec<RetryToken>),
+    Taken(SmallVec<[RetryToken; 1]>),
 }
 
 /// Whether this is some call's token, and does not stand for a close.
@@ -39,7 +41,7 @@ impl Stage {
     /// The furthest that any of these says.
     pub fn of(may_be_delivered: bool, is_handed_over: bool, read_under: Vec<RetryToken>) -> Self {
         match (may_be_delivered, is_handed_over) {
-            _ if !read_under.is_empty() => Self::Taken(read_under),
+            _ if !read_under.is_empty() => Self::Taken(SmallVec::from_slice(&read_under)),
             (_, true) => Self::HandedOver,
             (true, false) => Self::InReply,
             (false, false) => Self::Waiting,
@@ -100,7 +102,7 @@ impl Stage {
     pub fn read_under(&mut self, token: RetryToken) -> bool {
         match self {
             Self::Waiting | Self::InReply => panic!("a key is read only once it has been handed over"),
-            Self::HandedOver => *self = Self::Taken(vec![token]),
+            Self::HandedOver => *self = Self::Taken([token].into()),
             Self::Taken(tokens) if tokens.contains(&token) || tokens.len() >= MAX_TOKENS => return false,
             Self::Taken(tokens) => tokens.push(token),
         }
