@@ -216,7 +216,7 @@ impl Ledger {
         self.store_alone(env, own, untagged);
         let stored = env.journal.once_durable(());
         let call = self.get(own, untagged)?.stored.call();
-        call.into_iter().for_each(|call| self.retries.await_write(own, call, stored.hold(())));
+        call.into_iter().for_each(|call| self.retries.await_write(call, stored.hold(())));
         Some(())
     }
 

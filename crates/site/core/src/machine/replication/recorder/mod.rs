@@ -8,6 +8,7 @@
 //! | [`Session`] | An active run's side, with the witness of its [choice](crate::machine::roles::choice) |
 //! | [`Recall`] | A successor's side: it seals the recorder, and fetches what its own disk lacks |
 
+mod fact;
 mod recall;
 mod recordings;
 mod session;

@@ -2,9 +2,12 @@
 //! it answers whatever its role.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Included, Unbounded};
+use std::sync::Arc;
 
 use serde_bytes::{ByteBuf, Bytes};
 
+use super::fact::{Fact, Origin};
 use super::{PAGE_BYTES, PART_BYTES, send};
 use crate::encoding::encode_secret;
 use crate::journal::{self, LAZY_DELAY, Record};
@@ -24,14 +27,6 @@ const QUICK_SYNC: Micros = 2 * MILLISECOND;
 const OVERHEAD: usize = 96;
 /// One answer to a successor, or one step of a sweep, looks at no more facts than this.
 const FACTS_PER_STEP: usize = 4096;
-
-struct Fact {
-    /// The active run's, when it sent this value.
-    position: Position,
-    value: ByteBuf,
-    /// The last in which it was sent.
-    session: Option<u64>,
-}
 
 /// An active run's session, as its recorder sees it.
 struct Open {
@@ -57,7 +52,7 @@ struct Recording {
     /// No successor can count on another run's seal, since an active run counts on no other run's word.
     sealed: Option<Incarnation>,
     session: Option<Open>,
-    facts: BTreeMap<RecordKey, Fact>,
+    facts: BTreeSet<Fact>,
     bytes: usize,
     /// Each with whether the disk has an earlier value. Most facts have gone again before they are written.
     unwritten: BTreeMap<RecordKey, bool>,
@@ -181,16 +176,16 @@ impl Recordings {
         since: Position,
     ) -> (Vec<(ByteBuf, ByteBuf)>, Option<ByteBuf>) {
         let (mut facts, mut bytes, mut rest) = (Vec::new(), 0, None);
-        let recorded = self.by_node.get(&node).into_iter().flat_map(|it| it.facts.range(from.to_vec()..));
+        let recorded = self.by_node.get(&node).into_iter().flat_map(|it| it.facts_from(from));
         let most_bytes = if from.is_empty() { PART_BYTES } else { PAGE_BYTES };
-        for (seen, (name, fact)) in recorded.enumerate() {
+        for (seen, fact) in recorded.enumerate() {
             if bytes >= most_bytes || seen >= FACTS_PER_STEP {
-                rest = Some(ByteBuf::from(name.clone()));
+                rest = Some(ByteBuf::from(fact.name()));
                 break;
             }
-            if fact.position >= since {
-                bytes += name.len() + fact.value.len();
-                facts.push((ByteBuf::from(name.clone()), fact.value.clone()));
+            if fact.origin.position >= since {
+                bytes += fact.name().len() + fact.value().len();
+                facts.push((ByteBuf::from(fact.name()), ByteBuf::from(fact.value())));
             }
         }
         (facts, rest)
@@ -233,7 +228,7 @@ impl Recording {
         } else {
             let (position, value): (_, ByteBuf) = journal::decode(stored)?;
             self.bytes += OVERHEAD + name.len() + value.len();
-            self.facts.insert(name.to_vec(), Fact { position, value, session: None });
+            self.facts.insert(Fact::new(Origin { position, session: None }.into(), name, &value));
         }
         Some(())
     }
@@ -247,11 +242,10 @@ impl Recording {
             ..copy
         }));
         let session = self.session.as_ref().map(|open| open.nonce);
+        let origin = Arc::new(Origin { position, session });
         for (name, value) in changes.into_iter().filter(|(name, _)| !name.is_empty()) {
-            match self.facts.get_mut(&name[..]).filter(|fact| Some(&fact.value) == value.as_ref()) {
-                Some(same) => same.session = session,
-                None => self.set(name.into_vec(), value.map(|value| Fact { position, value, session })),
-            }
+            let fact = value.map(|value| Fact::new(origin.clone(), &name, &value));
+            self.set(name.into_vec(), fact);
         }
         if ends_copy {
             self.sweep_from = Some(RecordKey::new());
@@ -264,11 +258,11 @@ impl Recording {
 
     fn sweep(&mut self, port: &mut Port) {
         let Some(from) = self.sweep_from.take() else { return };
-        let (session, mut facts) = (self.session.as_ref().map(|open| open.nonce), self.facts.range(from..));
+        let (session, mut facts) = (self.session.as_ref().map(|open| open.nonce), self.facts_from(&from));
         let step = facts.by_ref().take(FACTS_PER_STEP);
-        let stale = step.filter(|(_, fact)| session.is_none() || fact.session != session);
-        let stale = Vec::from_iter(stale.map(|(name, _)| name.clone()));
-        self.sweep_from = facts.next().map(|(name, _)| name.clone());
+        let stale = step.filter(|fact| session.is_none() || fact.origin.session != session);
+        let stale = Vec::from_iter(stale.map(|fact| fact.name().to_vec()));
+        self.sweep_from = facts.next().map(|fact| fact.name().to_vec());
         stale.into_iter().for_each(|name| self.set(name, None));
         self.write_at.get_or_insert((port.time() + LAZY_DELAY, false));
         if self.sweep_from.is_some() {
@@ -276,15 +270,26 @@ impl Recording {
         }
     }
 
+    fn facts_from(&self, name: &[u8]) -> std::collections::btree_set::Range<'_, Fact> {
+        self.facts.range::<[u8], _>((Included(name), Unbounded))
+    }
+
+    /// A value that it has already keeps its position, and is not written again.
     fn set(&mut self, name: RecordKey, fact: Option<Fact>) {
-        let size = |fact: &Option<Fact>| fact.as_ref().map_or(0, |it| OVERHEAD + name.len() + it.value.len());
-        self.bytes += size(&fact);
+        let size = |fact: &Fact| OVERHEAD + name.len() + fact.value().len();
+        let (bytes, session) = fact.as_ref().map_or((0, None), |it| (size(it), it.origin.session));
         let old = match fact {
-            Some(fact) => self.facts.insert(name.clone(), fact),
-            None => self.facts.remove(&name),
+            Some(fact) => self.facts.replace(fact),
+            None => self.facts.take(&name[..]),
         };
-        self.bytes -= size(&old);
-        self.unwritten.entry(name).or_insert(old.is_some());
+        self.bytes = self.bytes + bytes - old.as_ref().map_or(0, size);
+        match old {
+            Some(mut same) if self.facts.get(&name[..]).is_some_and(|new| new.value() == same.value()) => {
+                Arc::make_mut(&mut same.origin).session = session;
+                self.facts.replace(same);
+            }
+            old => _ = self.unwritten.entry(name).or_insert(old.is_some()),
+        }
     }
 
     fn write(&mut self, disk: &mut Disk, node: NodeId) {
@@ -293,8 +298,8 @@ impl Recording {
                 disk.write(Batch { audit: std::mem::take(&mut self.trail), ..Batch::default() });
         }
         for (name, is_on_disk) in std::mem::take(&mut self.unwritten) {
-            let value = match self.facts.get(&name) {
-                Some(fact) => Some(encode_secret(&(fact.position, Bytes::new(&fact.value)))),
+            let value = match self.facts.get(&name[..]) {
+                Some(fact) => Some(encode_secret(&(fact.origin.position, Bytes::new(fact.value())))),
                 None => name.is_empty().then(|| encode_secret(&(self.view, self.whole_at))),
             };
             if value.is_some() || is_on_disk {
