@@ -41,7 +41,14 @@ impl<Value> ByCall<Value> {
 
     pub fn get_or_insert_with(&mut self, call: Call, new: impl FnOnce() -> Value) -> &mut Value {
         self.tables.resize_with(TABLES, Table::default);
-        self.tables[table_of(&call)].entry(call).or_insert_with(|| {
+        let table = &mut self.tables[table_of(&call)];
+        // Each entry that leaves can use up a slot, and a table that is over half full would double to clear those.
+        if table.len() == table.capacity() {
+            let mut cleared = Table::with_capacity_and_hasher(table.len() * 9 / 8 + 1, Default::default());
+            cleared.extend(table.drain());
+            *table = cleared;
+        }
+        table.entry(call).or_insert_with(|| {
             self.len += 1;
             new()
         })
@@ -58,5 +65,21 @@ impl<Value> ByCall<Value> {
     /// Each item frees a little.
     pub fn into_scrap(self) -> impl Iterator<Item = ()> {
         self.tables.into_iter().flatten().map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_steady_flow_of_tokens_does_not_grow_a_table() {
+        const HELD: u128 = 700;
+        let (mut calls, call) = (ByCall::default(), |number: u128| (number.to_be_bytes(), [0; 2]));
+        for number in 0..100 * HELD {
+            calls.get_or_insert_with(call(number + HELD), || ());
+            calls.remove(&call(number));
+            assert!(calls.tables[0].capacity() < 1024);
+        }
     }
 }
