@@ -248,6 +248,8 @@ impl Machine {
             (State::Following(following), ToPartner::Active(_))
                 if line == following.line && !parts.is_standby() =>
             {
+                // The node must still hear which replies have come too late for their callers.
+                following.poll(parts);
                 keeps_role = false
             }
             (State::Waiting(waiting), ToPartner::Lead(lead))
