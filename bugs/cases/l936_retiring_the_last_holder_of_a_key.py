@@ -45,6 +45,19 @@ def after_a_finalise_that_left_it_out(control: bool) -> Faults:
         yield from lose_east_and_retire_west(net, keys, control, is_later=True)
 
 
+@bug("L936", "fixed", seconds=30, programs=["cc"])
+def after_a_rise_by_hand_and_a_restart(control: bool) -> Faults:
+    """The network is finalised, so west must not start with a lifetime that the map does not allow."""
+    with deploy(SHAPE) as net:
+        net.stop("west")
+        net["west"].set("limits", key_lifetime_s=86_400)
+        net.start("west")
+        if net["west"].comes_up(60):
+            yield from lose_east_and_retire_west(net, net.caller("alice").issue("bob", number=4), control, is_later=True)
+        elif "the signed map allows" not in net["west"].last_words():
+            yield f"west ended with: {net['west'].last_words()}"
+
+
 def unfinalised() -> Net:
     net = bundle(SHAPE)
     network = json.loads((net.dir / "map.json").read_text())

@@ -18,7 +18,8 @@
 Dating each fall would shorten the wait, but a node that is cut off goes on under the old setting, so no date is safe. So the longest ever holds, and one that is longer than the trail leaves only `--force`.
 
 **A lifetime that was raised by hand** was unknown until a command had heard of it, and a stopped node cannot say. Now the signed map has each node's longest, and a machine refuses a longer one: at a reload, at a start and in `--check`.
-That holds from `finalise` on, which first notes what each machine has. Before it, and for a node that `finalise --force` left out, the lifetime is unknown, and the check looks back over the whole trail.
+The check at a start was at first missing, so an edit and a restart still lost keys. A model that tried the fix found that.
+It holds from `finalise` on, which first notes what each machine has. Before it, and for a node that `finalise --force` left out, the lifetime is unknown, and the check looks back over the whole trail.
 Cutting the setting down silently was not chosen, since keys would then end before their owner expects. Nor was telling the witnesses of a rise, which a node that is cut off cannot do.
 
 **Tests.** `a_lifetime_is_raised_only_by_signing_it`, `bugs/cases/l936_retiring_the_last_holder_of_a_key.py`, and `a_silent_node_is_not_retired_on_the_word_of_a_trail_that_is_shorter_than_a_keys_life`.

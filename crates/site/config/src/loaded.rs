@@ -557,7 +557,7 @@ impl Loaded {
     }
 
     /// An operator who retires a silent node must know how long its keys may last, and cannot ask it.
-    fn check_lifetime_is_signed(&self) -> Result<()> {
+    pub fn check_lifetime_is_signed(&self) -> Result<()> {
         let signed = self.nodes[self.core.id.index()].longest_key_lifetime_s;
         let (most, wanted) =
             (signed.unwrap_or(Limits::default().key_lifetime_s), self.settings.limits.key_lifetime_s);
