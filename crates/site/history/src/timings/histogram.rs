@@ -12,6 +12,9 @@ pub const SLOW_MS: f64 = 20.0;
 /// A busy host stalls now and then. Whatever is slow in this many seconds has a cause that will not pass by itself.
 pub const LASTING_S: u64 = 5;
 
+/// A machine that does not run for this much of a second holds up calls, however prompt it is otherwise.
+const HELD_UP_MS: f64 = 75.0;
+
 /// For each bucket. Not cumulative.
 pub type Counts = [u64; BOUNDS_MS.len() + 1];
 
@@ -41,6 +44,12 @@ impl Histogram {
         if 2.0 * self.slow_ms > self.sum_ms {
             self.slow_seconds = ((self.longest_ms / 1000.0) as u64).max(1);
         }
+    }
+
+    /// The same for lateness in waking. Each wake is a millisecond or two late, and enough of those would hide a stall.
+    pub fn end_second_of_wakes(&mut self) {
+        self.end_second();
+        self.slow_seconds = self.slow_seconds.max((self.slow_ms >= HELD_UP_MS).into());
     }
 
     pub fn count(&self) -> u64 {
@@ -107,4 +116,21 @@ pub fn quantile_ms(counts: &Counts, share: f64) -> Option<f64> {
         (rank, low) = (rank - count, high);
     }
     Some(low)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Timings;
+    use crate::Span;
+
+    /// W2123
+    #[test]
+    fn many_prompt_wakes_do_not_hide_a_stall() {
+        for (stall_ms, slow_seconds) in [(30.0, 0), (120.0, 1)] {
+            let mut second = Timings::default();
+            [2.0; 100].into_iter().chain([stall_ms]).for_each(|ms| second.wakes.record(ms));
+            second.end_second(Span { from: 0, until: 1000 });
+            assert_eq!(second.wakes.slow_seconds, slow_seconds);
+        }
+    }
 }

@@ -132,10 +132,11 @@ impl Timings {
             .into_iter()
             .flat_map(|it| [&mut it.served, &mut it.denied].into_iter().chain(it.stages.values_mut()));
         calls
-            .chain([&mut self.syncs, &mut self.wakes])
+            .chain([&mut self.syncs])
             .chain(self.passed_on.values_mut())
             .chain(self.round_trips.values_mut())
             .for_each(Histogram::end_second);
+        self.wakes.end_second_of_wakes();
     }
 
     /// Adds all of `other` but its slow pairs.
