@@ -4,7 +4,21 @@ import json
 import time
 from collections.abc import Callable
 
-from bugs.rig import Background, Faults, Net, Shape, bug, diamond, links, rekey, stage, up, wait_for, within
+from bugs.rig import (
+    Background,
+    Faults,
+    Net,
+    Shape,
+    bug,
+    diamond,
+    links,
+    rekey,
+    stage,
+    up,
+    wait_for,
+    within,
+)
+from bugs.rig.shapes import App
 
 
 def is_explained(net: Net, pair: tuple[str, str], is_right: Callable[[list[str]], bool], **body: object) -> Faults:
@@ -42,7 +56,7 @@ def reserves_are_frozen() -> Faults:
 
 @bug("W2123", "fixed", seconds=20, programs=["cc"])
 def the_keepers_have_slow_disks() -> Faults:
-    apps = ["alice", {"name": "rita", "recovery": "south"}]
+    apps: list[App] = ["alice", {"name": "rita", "recovery": "south"}]
     shape = Shape({"west": apps, "east": [], "south": [], "north": None}, links("west-north north-east west-south south-east", 30), ["west"])
     with up(shape, shim=True) as net:
         for name in "north", "south":
