@@ -28,5 +28,5 @@ Even refusals, nearly all of which never reach the engine, took up to 1 s as the
 **Test.** `bugs/cases/s11_too_few_cores.py`, which shows it by timing. It looks for violations, such as calls that hang, and does not count takeovers.
 `two_machines_that_are_equally_short_of_cpu_…` in `crates/lab/sim/tests/scripted/deadlines.rs` has two machines whose engines have a core in turn, for 120 ms each, and now holds.
 
-**The lasting overload** of `drill takeovers --standbys` was [a loop](../decisions/feedback-under-load.md) of lost sessions, and its hung calls were mostly the drill's own lack of a core. Both are mended.
+**The lasting overload** of `drill takeovers --standbys` was [a loop](../decisions/feedback-under-load.md) of lost sessions, and its hung calls were mostly the drill's own lack of a core. The network now recovers, but on a starved host [one run](../measurements/takeovers-after-the-loop.md) still had 54 hung calls and 13 needless takeovers.
 `a_stall_costs_no_roll_call_or_session_while_no_view_names_the_standby` in `crates/lab/sim/tests/scripted/starving.rs` tests the product's part. Two cores are still too few.

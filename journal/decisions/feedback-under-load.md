@@ -28,7 +28,7 @@ Steps 3 to 5 are the product's, and a congested network would set them off too. 
 
 ## What each change gains
 
-`drill takeovers --standbys --seed 8801 --head-start 15 --duration 22` on **10** cores, so that it fails every time, with files in memory. One release build had a switch for each row.
+`drill takeovers --standbys --seed 8801 --head-start 15 --duration 22` on **10** cores, so that it fails every time, with files in memory. One release build had [a switch](../unfinished/feedback-switches.patch) for each row, on `0535d083`.
 Three drills ran at once on an otherwise idle 32-core machine, which waited 0.5 to 1.5 s for its host in each round. Each cell has both runs.
 
 | Change | Missed, of 66,000 | Hung calls | Times that a machine became a standby |
@@ -54,6 +54,8 @@ Steps 4 and 5 were not timed apart, nor both of the drill's changes without them
 | Trails are compared after a pause that doubles with each quick change of role, up to 4 s | The table's build always waited 3 s, which would delay cover after every hand-over. A steady site also keeps one connection for this, where it shook hands twice in 10 s. |
 | The proxy shakes hands on threads of its own | |
 | With over four machines to a core, a drill runs them at niceness 10 | Its load, faults and judge are as they were. |
+
+[On 12 cores and a disk](../measurements/takeovers-after-the-loop.md) the drill then missed 40 and 486, and 20,297 on a starved host.
 
 ## One machine at every site
 
