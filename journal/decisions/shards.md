@@ -1,6 +1,6 @@
 # Shards
 
-**Not built.** This is the design, and the figures that it rests on.
+**Not built.** This is the design, and the figures that it rests on. The engine has since been given [30% less to do](engine-work.md). What is left is spread thinly, so three times probably still needs shards.
 
 **Problem.** One thread runs a node's core, so a hub cannot use a large machine. In `bench hub` the engine was 45% of the hub's CPU, which caps the hub at 2.2 cores' worth of work however many it has. On 8 cores it used 2.4, for about 25,000 rekeys a second.
 
