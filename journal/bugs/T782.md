@@ -25,5 +25,5 @@ The audit's list of reasons rightly has `warming_up`, since that judge may blame
 **The second step.** A test now asks again after those two refusals only within 2 s of a stall of one of its cores, or of its own kill, pause or restart of a process. That is the checker's own excuse.
 The stall need not fall within the call, since a node may shed one just after it. To see what the rule would refuse, the old waiter logged each such refusal through 541 tests on two cores of a host with a load of 130. It logged none.
 
-**Tests.** `a_lack_of_time_is_waited_out_only_after_a_stall_or_a_fault` in `crates/keybraid/tests/processes/harness/calls.rs`.
-The slow edition has no test yet.
+**Tests.** `a_lack_of_time_is_waited_out_only_after_a_stall_or_a_fault` in `crates/keybraid/tests/processes/harness/calls.rs`, and `bugs/cases/t782_edition_that_takes_over_a_minute.py`.
+That edition took 27, 83 and about 170 s at 62.5, 20 and 10 kB a second, so no limit of time cuts it short.
