@@ -45,19 +45,24 @@ fn and_as_well_as_in_the_last_release() {
     });
 }
 
-/// P550. With its band narrow, bulk's window sent normal traffic around every link that was draining.
+/// P550. With its band narrow, bulk's window sent normal traffic around every link that was draining, which burnt 1.2% more.
+/// Any change of timing moves one network's figure by 0.2% either way, so this adds up several.
 #[test]
 fn what_holds_bulk_back_burns_no_key_where_there_is_no_bulk() {
-    let recipe = Recipe { nodes: 24, pairs: Some(300), seed: 8, supply: 0.9, ..Recipe::new(Shape::Mesh) };
-    let scenario = Recipe { head_start_s: 40.0, duration_s: 120.0, ..recipe }.generate().unwrap();
-    let burnt = |tuning: &'static Tuning| {
+    let burnt = |seed, tuning: &'static Tuning| {
+        let recipe = Recipe { nodes: 24, pairs: Some(300), seed, supply: 0.9, ..Recipe::new(Shape::Mesh) };
+        let scenario = Recipe { head_start_s: 40.0, duration_s: 120.0, ..recipe }.generate().unwrap();
         let settings = Settings { limits: Limits { tuning, ..Limits::default() }, ..Settings::default() };
         let report = simulate(&scenario, settings, |_| {}).unwrap().report;
-        assert!(report.passed() && report.rekeys.refused == 0, "{report}");
+        assert!(report.passed() && report.rekeys.refused == 0, "seed {seed}: {report}");
         report.link_bits.payload_in_keys.unwrap()
     };
     let mut wide_band = Tuning::USUAL;
     wide_band.set("bulk_band_s", 15.0).unwrap();
-    let (usual, wide) = (burnt(&Tuning::USUAL), burnt(Box::leak(Box::new(wide_band))));
+    let [usual, wide] = [&Tuning::USUAL, Box::leak(Box::new(wide_band))].map(|tuning| {
+        let runs = Vec::from_iter((8..16).map(|seed| std::thread::spawn(move || burnt(seed, tuning))));
+        runs.into_iter().map(|run| run.join().unwrap()).sum::<u64>()
+    });
+    println!("{usual} bits, against {wide}");
     assert!(usual <= wide + wide / 1000, "{usual} bits, against {wide}");
 }
