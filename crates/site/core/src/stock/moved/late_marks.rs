@@ -5,7 +5,7 @@
 
 use crate::KeyId;
 use crate::env::Env;
-use crate::stock::ledger::{HeldKey, Ledger, State};
+use crate::stock::ledger::{HeldKey, Ledger};
 use crate::wire::{AFTER_0_4, StockId};
 
 impl Ledger {
@@ -43,13 +43,10 @@ impl Ledger {
     }
 }
 
-/// Whether the key may have been issued on terms that allowed one path. One that has come back with no owner has been
-/// judged by the node that sent it.
-fn was_laxer(env: &Env, stock: StockId, HeldKey { stored, state, .. }: &HeldKey) -> bool {
-    let may_be = match (stock.source == env.me(), stored.issued.is_some()) {
-        (true, is_issued) => is_issued && !stored.refuses_single_path,
-        (false, true) => stored.allows_single_path,
-        (false, false) => *state == State::Loaded,
-    };
-    may_be && !stock.grade.shielded && env.config.topology.allows(AFTER_0_4)
+/// Whether the key is known to have been issued on terms that allowed one path. With no owner, the present terms decide:
+/// a mark would be false for every pair that has always refused one path (journal/bugs/K2144.md).
+fn was_laxer(env: &Env, stock: StockId, HeldKey { stored, .. }: &HeldKey) -> bool {
+    let allowed =
+        if stock.source == env.me() { !stored.refuses_single_path } else { stored.allows_single_path };
+    stored.issued.is_some() && allowed && !stock.grade.shielded && env.config.topology.allows(AFTER_0_4)
 }
