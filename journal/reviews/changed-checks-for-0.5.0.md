@@ -39,9 +39,37 @@ In unit tests beside the code, it looked only around assertions that were remove
 
 The scripts of L1747, W1561, W1721 and P1331 were deleted for Rust tests. Those were not compared with them case by case.
 
-## After this review
+## From `9f06c6ed` to `a11b3b03`
 
-Nobody has reviewed these.
+A model that wrote none of these read every line that was removed from a test, script, rig or judge. In unit tests beside the code, it looked only around removed assertions. Files that only gained tests are not named.
 
-- **Looser:** seed 450191820 had to pass, and is now [P8](../bugs/P8.md)'s expected failure. It is that bug's own seed, and had passed by timing.
-- [T780](../bugs/T780.md) is open again, since S11 has lost its test in virtual time.
+Seed 450191820, which had been marked as [P8](../bugs/P8.md)'s with no review, is now traced to that bug.
+
+| File | Change | Judgement |
+|---|---|---|
+| `scripted/standbys.rs` | A spreading cut may mark a key if two relays go first, and for a second after it | **Looser**, for a traced cause. The old test held at 17 of 24 start times. The misses at other times are now [P2040](../bugs/P2040.md). |
+| `scripted/guarantees.rs` | P761 must show at one of 20 start times, in a round after 1 s | As strict. The rounds that must hold now do so at each start that is tried. |
+| `drill/src/rig.rs`, `proxy/bridge.rs` | With over four machines a core, nodes give way to the generator and the proxy | The load, faults and judge are the same. But **such a drill cannot be compared with an earlier build's own drill.** |
+| `processes/last_copies.rs` | `north` is no witness in one test, and `west` is restarted until it records at `east` | Same assertions, on a **narrower staging**. The case that it leaves out is a wait by design, and [W2020](../bugs/W2020.md) has its test. |
+| `processes/hsm/mod.rs` | `west` must enforce a revocation while its token hangs | Stricter at `west`, although any failed call passes for a 401. It no longer asks `east`. |
+| `scripted/delivery.rs` | A cold start must serve a small key, and refuse a large one | Stricter |
+| `scripted/mid_call.rs` | Offsets for one more field. A remote batch waits for no first confirmation. | As strict |
+| `scripted/restoring.rs`, `supply/recovery.rs`; the scripts of A1960, P195, P212 and S1980 | Marks became assertions. P212's case at 90% went, which that at 99% covers. | Stricter |
+| `a788_…py` | The edition is also kept away by slow lines | As strict: the same three checks |
+| `p1331_…py` | Deleted for two tests in `mid_call/order.rs` | What is left of the bug must still show. The fix is no longer tried on real processes. |
+| `k1744_…py`, `w1262_…py`, `rig/tunnels.py` | More cases, and a state directory for `--check` | Stricter |
+| `packaging/test_kubernetes.py`, `.ci/run` | A real API server, and no second `apply` after a renewal | Stricter. It waits for the pod to save its renewal before it takes the volume. |
+| `check/src/service/`, `checker.rs`, `sim/src/world/device.rs`, `links/` | Allowances go by the longest burst of any link | The same for every existing scenario. One satellite link widens them for a whole network. |
+| `sim/src/world/`, `agenda.rs`, `scenario/mod.rs` | Work moved off the ordering thread. A sync may be heard of at the next turn. | By reading, the same checks. The second follows the daemon. |
+| `history/src/tally.rs` | A test of when to save is deleted with that rule | `an_idle_machine_saves_each_sample` is stricter |
+| `report/src/tests.rs`, `engine/calls.rs`, `wireguard_file.rs`, `hsm/module.c`, `dashboard/tests/support` | New columns, arguments and orders | As strict |
+
+The model that read those wrote these, so they need another's review:
+
+| File | Change |
+|---|---|
+| `check/src/safety/answers.rs`, `sim/src/search/disks.rs` | **Looser:** two false alarms past the fault budget ([T2142](../bugs/T2142.md)) |
+| `sim/tests/search.rs` | The seeds of S60, P8 and S796 may fail for their bugs, but need not. Scripts must show those. |
+| `scenarios/thin_supply.rs` | P550's 0.1% limit is now for the sum of eight networks. One network's figure ranged from -0.18% to 0.23% over three seeds, before this round too. |
+| `scripted/moves/tokens.rs` | One case of three is expected to fail, as [K2144](../bugs/K2144.md) |
+| `processes/harness/`, `daemon/mod.rs`, `t782_refusals_waited_out.py` | Stricter ([T782](../bugs/T782.md)) |
