@@ -18,7 +18,7 @@ A holder's word on a key, which renews the new home's copy each second, now has 
 Nobody is asked, so `later_homes.rs` is deleted, and so is the visit that a master's home told. [The decision](../decisions/late-marks.md) says why such retries are not refused instead.
 
 **Narrowed terms.** The exemption went by the pair's present terms. So a key that had taken one path was served with no mark once its pair had come to refuse that. It now goes by the key's own terms, which the source tells the destination with its owner.
-A destination that has a key with no owner goes by the present terms ([K2144](K2144.md)). A moved slave's new home knows no key's terms, so a holder or a recovery node marks each key from laxer ones. For a key from before `finalise` the present terms [still decide](L2125.md).
+A destination that has a key with no owner goes by the present terms ([W2144](W2144.md)). A moved slave's new home knows no key's terms, so a holder or a recovery node marks each key from laxer ones. For a key from before `finalise` the present terms [still decide](L2125.md).
 
 **Cost.** [Some keys are marked that took two paths](W2080.md): those that wait across both their master's move and a restart or takeover of their destination, and a retry of a master who has been away and is back. No call is refused, and no commit or message is added.
 

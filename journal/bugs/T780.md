@@ -12,3 +12,5 @@
 [W1561](W1561.md) and [W1721](W1721.md) are fixed, each with a test that does not depend on timing.
 
 **Test.** `bugs/cases/t780_tests_that_cannot_fail.py` names each open bug that only such tests mark.
+
+**Tried for S11.** A drill with standbys on one core, so that no host could keep up. At twice the load calls hung, but the run took 332 s. At the usual load it had not ended after 130 s. That is too long for CI.

@@ -369,18 +369,31 @@ fn a_key_that_took_one_path_is_marked_though_its_pair_has_since_come_to_refuse_t
         retry_over_one_path(&mut net, &pair, &first);
         restart_destination(&mut net, if goes_back { copy } else { DiskFate::Empty });
         let pair = pair.with(|it| it.refuse_single_path = true);
-        let is_marked = net.collect_within(10 * SECOND, &pair, &first).single_path;
-        if goes_back && !knew_terms {
-            open_bug("K2144", "no mark", || assert!(is_marked, "no mark"));
-            // The checker would say so too.
-            std::mem::forget(net);
-        } else {
-            assert!(is_marked, "no mark, {goes_back}");
-        }
+        assert!(net.collect_within(10 * SECOND, &pair, &first).single_path, "no mark, {goes_back}");
     }
 }
 
-/// K2144. Its destination has restarted before it heard whose the key is.
+/// Only the master's new home and the destination know of the one path, and both lose their disks.
+#[test]
+fn so_it_is_if_its_source_had_missed_that_and_its_destination_has_no_owner() {
+    let is_marked = |source_returns: bool| {
+        let (mut net, _, pair, first, early) = move_to_a_spur();
+        let outage = net.kill(A, DiskFate::Kept);
+        retry_over_one_path(&mut net, &pair, &first);
+        net.restart(&[R4], DiskFate::Empty);
+        if source_returns {
+            net.end(outage);
+        }
+        restart_destination(&mut net, early);
+        let reply = net.collect(&pair.with(|it| it.refuse_single_path = true), &first);
+        // The checker takes a pair's terms to be fixed.
+        std::mem::forget(net);
+        reply.ok().is_none_or(|served| served.single_path)
+    };
+    assert_eq!([false, true].map(is_marked), [true; 2], "it was served with no mark");
+}
+
+/// W2144. Its destination has restarted before it heard whose the key is.
 #[test]
 fn a_pair_that_has_always_refused_one_path_gets_no_mark_after_a_move() {
     for mover in ["master-0", "slave-0"] {

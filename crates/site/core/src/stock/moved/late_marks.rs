@@ -44,7 +44,7 @@ impl Ledger {
 }
 
 /// Whether the key is known to have been issued on terms that allowed one path. With no owner, the present terms decide:
-/// a mark would be false for every pair that has always refused one path (journal/bugs/K2144.md).
+/// a mark would be false for every pair that has always refused one path (journal/bugs/W2144.md).
 fn was_laxer(env: &Env, stock: StockId, HeldKey { stored, .. }: &HeldKey) -> bool {
     let allowed =
         if stock.source == env.me() { !stored.refuses_single_path } else { stored.allows_single_path };
