@@ -15,6 +15,6 @@
 
 A destination that has kept its disk cannot tell that from a disk that has gone back by a moment, so it marks too.
 
-**Cost.** A pair that refused one path when its key was issued is exempt, once the destination has been told so, 2 s after the issue. If its disk is from before then, the key is marked, and a SKIP slave with `refuse_single_path` is refused it.
+**Cost.** A pair that has refused one path since its key was issued is exempt, even before the destination has been told so ([W2144](W2144.md)).
 
 **Test.** `a_key_that_took_two_paths_has_no_mark_once_every_witness_of_that_is_lost`, in `crates/lab/sim/tests/scripted/moves/tokens.rs`.

@@ -9,7 +9,7 @@ It wrote the fixes below itself, unless a row says otherwise, and nobody else ha
 |---|---|---|
 | [L2125](../bugs/L2125.md): after `finalise` and a move, a SKIP slave was refused a key from 0.4.0 | Loss | Fixed by its author. The script that showed it then held. |
 | [L936](../bugs/L936.md): a lifetime that was raised by hand was not refused at a start | Loss | Fixed |
-| [W2144](../bugs/W2144.md): a pair that refuses one path got a marked key, after a takeover during a move | Wrong answer, and by reading a loss for a SKIP slave | Seen once under load. The fault search found it too, and that fix is another's. |
+| [W2144](../bugs/W2144.md): a pair that refuses one path got a marked key, after a takeover during a move | Wrong answer, and by reading a loss for a SKIP slave | Seen once under load, and not in four stagings. The fault search found it too. That fix is another's, and was not run here. |
 | [S2121](../bugs/S2121.md), [W2122](../bugs/W2122.md): a crash at exit, and read-only bundles with a token | Stop, and a wrong exit code | Fixed |
 | [W2123](../bugs/W2123.md), [W2124](../bugs/W2124.md): `explain` and `doctor` | Wrong advice | Fixed |
 
