@@ -76,7 +76,7 @@ Moving sealing and encoding to other threads could take about a tenth, so it was
 The first four count all that a machine had gained since the load began, buffers and link reserves too. **Only the destination's standby is under 400.**
 A recorder's facts share the stamp of the message that brought them, which probably explains why only a hub's gains. That was not checked.
 
-After 150 s the active machines still gained about 0.1 MB a second, through the 10 minutes that the earlier build ran, and relays that hold no keys 0.04. The links' reserves were filling throughout, but the growth was not traced to them. **No run lasted an hour.**
+After 150 s the active machines still gained 0.1 to 0.2 MB a second, to the end of runs of 10 minutes before and 5.5 now, and relays that hold no keys 0.04. The links' reserves were filling throughout, but the growth was not traced to them. **No run lasted an hour.**
 
 The first minute hid much of a source's cost. Two minutes in, it took 50 MB more, as its 256 tables of tokens doubled to be rid of the slots that finished tokens had left. Those are now rebuilt at the same size, and the step has gone.
 A token's entry has gone from 96 bytes to 48, and a recorder's fact is one allocation.
