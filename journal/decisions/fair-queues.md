@@ -46,3 +46,20 @@ Queues are the better for modest pairs with a stock of their own: with those rul
 The second rule costs about 1% of what is served, probably since the calls that it saves take long paths, and in small lots. A half was kept, since that is the promise.
 
 **A wrong turn.** What "the others get" was first a median over calls. Twenty pairs with small keys then set it, some of them fell on each side of it, and those above lost 3%. It is now a median over bytes.
+
+## Results
+
+Seeds 21 and 22 of all six cases chose nothing. "Before" is `9f06c6ed`, so "after" also has other changes of those days.
+
+| Twelve runs | Before | After |
+|---|---|---|
+| Modest calls refused, of 12,108 | 295, or 2.4% | 40, or 0.33% |
+| In the worst run | 4.7% | 1.55%. The next worst is 0.62%. |
+| Lodgers, of 2,016 | 126 | 0 |
+| Seldom and late, of 5,052 | 41 | 4 |
+| Steady, of 5,040 | 128 | 36, and 14 of 420 in one run |
+| All rekeys served | 474,715 | 470,902 |
+| Missed, which is P9 | 6,751 | 7,735 |
+
+So the promise holds in eleven runs, and P9 is 15% worse. The steady pairs' worst run has bursts 20 s apart. Such links set no ration, so the second rule does not apply there; that is the next thing to try.
+Two cities in a shortage, with only slow far stocks, refuse about the same with the first rule as without: 3,228 and 3,178.

@@ -23,7 +23,7 @@ Lending out of what a shortage has set aside already changes nothing on a link t
 
 An earlier attempt gave slight stocks credit for detours. It left 9 refusals at 0.26, and cost the scarce links up to a point of their key.
 
-Fair queues at the scarce link have not been built.
+Fair queues at the scarce link [were built later, and lost](fair-queues.md).
 
 ## When a far pair's key is fetched
 
@@ -58,3 +58,18 @@ Times are not stored. After a takeover, every pair that the last run served coun
 A far stock that is asked for under 24 bytes a second sizes its lot by its rate over 20 minutes and its age, whatever its path holds. Lots used to shrink as links drained, which burnt more on check values and kept them dry. That was not measured apart from the rule above.
 
 A first version applied this to near stocks too, had no cap on a fast far stock's lot, and left links those 60 s. Six scripted tests failed, so all three were undone.
+
+## On new seeds
+
+One run each, with [the rules for modest pairs](fair-queues.md). The report now gives the share of both bounds. They agree for two cities, whose second lanes cross a trunk that the first could have used.
+
+| Case | Share of the bound | Result |
+|---|---|---|
+| Tidewater, `--load 1.266`, seeds 8101 and 8102 | 97.2%, both | No miss in 6.8 million. That build did not yet report the second bound. |
+| Two cities, seed 9301, `--load 1.015 --head-start 120 --duration 5400` | 94.8% | No miss in 388,650, and a p99.9 of 2.7 ms after first calls |
+| 14,000 km apart, seed 9302, 20% jitter, 500 s after a head start of 60 s | 76% served, of a nominal 88% | From each pair's third call, none of 27,622 over 10 ms, and a p99.9 of 2.7 ms |
+| 2,500 km apart, seed 9303, likewise, with four takeovers | 79% | One of 26,286 over 10 ms, and a p99.9 of 2.8 ms |
+
+Overseas, each stock's first call is told to come back only after a round trip, which is 141 ms.
+
+A run of Tidewater takes half an hour of CPU, and these loads fell just short of 97.5% and 95%. Those shares, 350 nodes and checks that many lots share are still to be tried.
