@@ -617,6 +617,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2122](W2122.md): a read-only bundle with a key from `request` answers every change with 500
 - [W2123](W2123.md): `explain` gives the wrong step for four faults
 - [W2124](W2124.md): `doctor --config` passes some machines that are short of CPU
+- [W2144](W2144.md): a pair that had always refused one path got marked keys after a move
 
 ## Replies that are lost
 
