@@ -67,9 +67,10 @@ One run each, with [the rules for modest pairs](fair-queues.md). The report now 
 |---|---|---|
 | Tidewater, `--load 1.266`, seeds 8101 and 8102 | 97.2%, both | No miss in 6.8 million. That build did not yet report the second bound. |
 | Two cities, seed 9301, `--load 1.015 --head-start 120 --duration 5400` | 94.8% | No miss in 388,650, and a p99.9 of 2.7 ms after first calls |
+| The same, seed 9305 | 95.5% | No miss in 347,772, and likewise |
 | 14,000 km apart, seed 9302, 20% jitter, 500 s after a head start of 60 s | 76% served, of a nominal 88% | From each pair's third call, none of 27,622 over 10 ms, and a p99.9 of 2.7 ms |
 | 2,500 km apart, seed 9303, likewise, with four takeovers | 79% | One of 26,286 over 10 ms, and a p99.9 of 2.8 ms |
 
 Overseas, each stock's first call is told to come back only after a round trip, which is 141 ms.
 
-A run of Tidewater takes half an hour of CPU, and these loads fell just short of 97.5% and 95%. Those shares, 350 nodes and checks that many lots share are still to be tried.
+A run of Tidewater takes half an hour of CPU, and its load fell just short of 97.5%. That share, 350 nodes and checks that many lots share are still to be tried.
