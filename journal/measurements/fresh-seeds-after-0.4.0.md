@@ -1,0 +1,23 @@
+# Fresh seeds after 0.4.0
+
+A model ran these. A seed is its range times 2⁴⁰, plus an offset. "All" is the ranges 0 to 5, 8 to 12, 20, 32, 37 and 52.
+
+| Code | Ranges | Offsets from | Seeds | Failed |
+|---|---|---|---|---|
+| `9f06c6ed`, with no debug assertions | All: 1,200 of each, and 1,000 from range 20 on | 1,300,000,000 | 17,200 | 13 |
+| `fe7a85ae`, before the commit order | 0, 5, 10, 11, 12 and 20: 100 of each | 1,400,000,000 | 600 | 0 |
+| `20d50e58` with it, and with K2141's and T2142's second fixes | The same seeds | | 600 | 0 |
+| `a11b3b03`, with W2144's fix | All: 220 of each | 1,500,000,000 | 3,300 | 1 |
+
+That is 21,100 different seeds, and **not the 30,000 on one build** that the release needs.
+
+| Seed | Shows | Cause | Now |
+|---|---|---|---|
+| 3299834884335, 8797393024230, 40683230228778, 5498858142900, 8797393027240 | A lost key | [L1490](../bugs/L1490.md): keys that were seen read crowded out one that was only closed on | Pass |
+| 10996416278928, 9896904655010 | A finished key stays stored | [K2141](../bugs/K2141.md) | Pass |
+| 2200323257699, 2200323259575, 2200323259718 | New keys for a retry, or a lost key | False alarms past the fault budget: [T2142](../bugs/T2142.md) | Pass |
+| 8797393024317 | A pair gets no keys | [S88](../bugs/S88.md) | Open |
+| 10996416278920, 10996416282882 | With slow disks, a pair is out for too long after every site loses a machine | In the first, with syncs of 50 ms, it is refused for `shortage` for over 0.8 s. Neither is traced. | Not run again |
+| 10996616278876, on the last build | With slow disks, a pair gets no keys | Not traced | Fails |
+
+The seeds that the tests pin found one more wrong answer on the way, [W2144](../bugs/W2144.md). None of the 1,200 fresh runs on those builds did, although they left out the three ranges where it showed.
