@@ -9,7 +9,7 @@ It wrote the fixes below itself, unless a row says otherwise, and nobody else ha
 |---|---|---|
 | [L2125](../bugs/L2125.md): after `finalise` and a move, a SKIP slave was refused a key from 0.4.0 | Loss | Fixed by its author. The script that showed it then held. |
 | [L936](../bugs/L936.md): a lifetime that was raised by hand was not refused at a start | Loss | Fixed |
-| [W2144](../bugs/W2144.md): a pair that refuses one path got a marked key, after a takeover during a move | Wrong answer, and by reading a loss for a SKIP slave | Seen once under load, and not in four stagings. The fault search found it too. That fix is another's, and was not run here. |
+| [W2144](../bugs/W2144.md): a pair that refuses one path got a marked key, after a takeover during a move | Wrong answer, and by reading a loss for a SKIP slave | Seen once under load, and not in four stagings. The fault search found it too. That fix is another's, and the last two runs had it. |
 | [S2121](../bugs/S2121.md), [W2122](../bugs/W2122.md): a crash at exit, and read-only bundles with a token | Stop, and a wrong exit code | Fixed |
 | [W2123](../bugs/W2123.md), [W2124](../bugs/W2124.md): `explain` and `doctor` | Wrong advice | Fixed |
 
@@ -33,6 +33,7 @@ It was extended with SoftHSM2, approvals, syncs of 3 to 30 ms and the upgrade. T
 | 4 | The same | Lost sites with the HSM and approvals; a mix; a gateway in power cuts; changes of lifetime | 15,648 |
 | 2 | `fe87b3d9` | The upgrade among faults; and every feature at once. Both had slow syncs. | 12,644 |
 | 2 | `04a0dbf0` | A gateway in power cuts, with slow syncs, with and without standbys | 9,633 |
+| 2 | `6299c068` | Lost sites and moves; and every feature at once. Both had slow syncs. | 9,151 |
 
 Every run showed [C17](../bugs/C17.md), which the clients provoke. Beside that and the table above, the checker reported only these:
 
@@ -57,6 +58,6 @@ Every run showed [C17](../bugs/C17.md), which the clients provoke. Beside that a
 
 - A gateway's peer that repeats an ID or changes its form, which is what K1741 and K1114 are about. Both gateways here were Keybraid.
 - Load past capacity, so no shedding, and no flood of handshakes.
-- Anything that came after `04a0dbf0`.
+- Anything that came after `6299c068`, and the upgrade after `fe87b3d9`.
 - Keys that are left in files. The checker cannot open a wrapped storage key, so that check was off throughout.
 - A real HSM, libFuzzer, the proxy's timing, and the package under `systemd-nspawn`.
