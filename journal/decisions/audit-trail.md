@@ -72,3 +72,9 @@ The engine cannot add it, since the core copies commits to the standby. So it tr
 |---|---|
 | A retry under an `Idempotency-Key` with another of the application's certificates usually goes unrecorded | A retry adds no entry |
 | The holder of a certificate that was signed by ECDSA can show a second fingerprint | The signature has a twin. The entry then matches no issued certificate. |
+
+## Finer rules
+
+[The manual](../../docs/storage.md) of release 0.5.0 leaves these out.
+
+`audit export --follow --cursor FILE` keeps each part beside `FILE` until that is written, so a crash leaves no line unsigned.

@@ -72,3 +72,13 @@ The tag's 128-bit key is drawn for each bind, and travels in `Bind` under a mask
 So a revoked holder's keys are dead once Bob's node knows of the revocation, whatever became of the source. The source also stores each key's pair and
 counts as it issues it, and no reply leaves before its second member has them or, with none, the destination. That is also told if the key still waits 2 s later. Either end erases the key when a count rises. A name that a node does not know erases nothing. Keys from store format 4 have no counts in their tags, and count
 as those of whoever had last held each name at the upgrade. A node whose disk may be old takes the other node's counts if they are lower.
+
+## Finer rules
+
+[The manual](../../docs/protocol.md) of release 0.5.0 leaves these out.
+
+- A request for a size that is not kept ready waits for its own bind. On a [slow disk](overlapping-commits.md), its audit entry may be written meanwhile.
+- A pair's IDs increase, so a pair that changes size passes keys that were ready. `Renumber` gives those new IDs, at no cost in link key.
+- The source decides when a key expires, since the destination may have missed a rise of the lifetime.
+
+A bound key that nobody asked for is discarded after 10 minutes, and an idle stock is dropped after an hour.

@@ -18,3 +18,9 @@ The list of uncounted keys is gone, with the fence's part in it and the tests fo
 
 **Last.** Three cases depend on a machine that may never answer again. Each guess is wrong in some run, so the report gives a bound, `in_doubt`. Exiting with 1 instead would fail every report for 30 days after a move. Counting from the audit trails would be exact, but they last days and the history 400, and that was not built.
 A first form doubted only as a machine gave its node up. The test showed that one which is cut off never does, so the journal doubts any count that has waited for 0.5 s.
+
+## Finer rules
+
+[The manual](../../docs/history.md) of release 0.5.0 leaves these out.
+
+A count is `in_doubt` after a commit whose fate a machine never heard, for a key that its slave may have had at a former or failed node, or after a refused call for a foreign slave whose master has moved.

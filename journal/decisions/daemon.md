@@ -64,3 +64,18 @@ touch it.
 
 With 1,000 nodes, 2,200 links and 100,000 names, a node answered its health check 52 to 58 ms after it was started, with
 4 MB of private memory. That was measured with the sorted index, which takes about 0.5 MB less than the hash table.
+
+## Finer rules
+
+[The manual](../../docs/architecture.md) of release 0.5.0 leaves these out.
+
+| Part | Job |
+|---|---|
+| [`key_service`](../../crates/site/node/src/key_service) | Decides who may ask for what. It knows no HTTP. |
+| [`api`](../../crates/site/node/src/api) | One adapter for each interface: ETSI 014, SKIP, administration and monitoring |
+| [`peers`](../../crates/site/node/src/peers) | Keeps connections to other machines |
+| [`timings`](../../crates/site/node/src/timings.rs), [`doctor`](../../crates/site/node/src/doctor) | Time the running machine, and test an idle one, for the [diagnosis](../../docs/diagnosis.md) |
+| [`reconfigure`](../../crates/site/node/src/reconfigure.rs), [`catch_up`](../../crates/site/node/src/catch_up.rs) | Put a [signed change](../../docs/operations.md#how-a-change-spreads) in force, and fetch missed ones from other nodes as [`spread`](../../crates/site/config/src/spread) decides |
+
+Requests wait in one [queue](../../crates/site/https/src/line.rs), which is fair between callers. A few leave it each time that the engine has caught up, so peers and replies never wait behind new requests.
+Its length says [what to refuse](../../docs/api.md#past-capacity). Handshakes have [threads of their own](../../crates/site/https/src/door.rs).

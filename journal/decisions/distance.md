@@ -51,3 +51,9 @@ A stock is **far** from a measured round trip of 3 ms. Its timers grow by that, 
   Those are the first bytes on a connection that took two round trips to open, so `Bound` comes after three.
 
 A lane of 16 nodes or more that carries at most 256 bytes may skip booking, to save a waiting request a round trip. If a hop then has no pad, the shipment is lost and the next one books.
+
+## Finer rules
+
+[The manual](../../docs/protocol.md) of release 0.5.0 leaves these out.
+
+Over thin links, a slow pair's key is fetched only once 60% of its last gap has passed.

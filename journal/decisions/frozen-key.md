@@ -40,3 +40,11 @@ reserve, but the grant had already left the reserve, and went out once the new s
 
 This still rests on one witness with the later stamp answering before half of them have taken the original's. If half of the witnesses were
 restored as well, the paused process is no better than a snapshot of memory.
+
+## Finer rules
+
+[The manual](../../docs/protocol.md) of release 0.5.0 leaves these out.
+
+Suppose that `west` is paused, a copy of it spends reserves, and every other node is restored before it wakes. To `west`, its witnesses have merely restarted. So a grant needs a quorum of the very runs that the view names.
+
+If most witnesses restart together, the node discards the reserves that it leads, and logs that. Key in memory is kept. Restarts in turn cost nothing, because a restarted witness is not ready until it has been named again, or for 3 s.

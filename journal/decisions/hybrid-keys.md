@@ -93,3 +93,11 @@ Besides key, a block has these parts, all under pad:
 - Each `Bind` has a mixer too, whose stream for each ID goes over that key. So stock that has lain on a disk, even from before mixing, makes hybrid keys.
 
 These mixers are never stored, and are wiped once the shipment has arrived or the bind is acknowledged. A waybill that comes again after that stays in memory for 30 s.
+
+## Finer rules
+
+[The manual](../../docs/protocol.md) of release 0.5.0 leaves these out.
+
+A session's secret is replaced about every 10 minutes. Each end stores three, so a crash during a change leaves one in common.
+
+New pad is the leader's, and `Give` hands some over.

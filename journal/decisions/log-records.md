@@ -53,3 +53,9 @@ The later builds have other changes too. So each change's own gain is given as i
 - A look through every key, as `holdings` makes, unpacks them all for 3 s.
 - The audit entries are most of what a standby is sent, each encoded twice.
 - `Ledger` still has about 160 methods. The 56 that needed one part of it have moved to that part.
+
+## Finer rules
+
+[The manual](../../docs/architecture.md) of release 0.5.0 leaves these out.
+
+A ledger stores its keys 64 to a page. What becomes of a key goes first in a commit's one log record ([`storage`](../../crates/site/core/src/stock/ledger/storage.rs)).

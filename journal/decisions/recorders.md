@@ -63,3 +63,9 @@ The leader names another in its next view, which takes one sync at the witnesses
 
 It gets ten round trips if every other witness has failed within a minute. The next serves at once, and is sent the older facts meanwhile. Until it has them all, the view lists the last as a **former** recorder.
 When a standby returns, the recorder stays listed so, and keeps its facts, until the last wrapped key is finished.
+
+## Finer rules
+
+[The manual](../../docs/protocol.md) of release 0.5.0 leaves these out.
+
+Batches are held to 128 keys a round trip for 10 s after a far recorder has taken over 190 ms to confirm, twice in 2 s.

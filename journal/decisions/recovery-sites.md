@@ -52,3 +52,14 @@ After that, 3,000 new ones passed, and 2,180 of them served at a recovery node. 
 | `evacuate --back` on real processes, three times | The longest gap between rekeys was 0.16 to 0.22 s |
 
 The first drill left keys uncollected. Its slaves dialled only the lost site before each retry, and so never asked the other.
+
+## Finer rules
+
+[The manual](../../docs/recovery.md) of release 0.5.0 leaves these out.
+
+1. Each witness calls the site's machines twice a second, and takes part once none has answered for 3 s, or 20 of its last 32 calls had no answer before the next.
+2. The recorder stops confirming, so the site can give out no more keys.
+3. Most of the witnesses choose a view that records the recovery, and how high the site's IDs had got.
+4. That news spreads. A machine believes the site itself, or a quorum of its witnesses, whom the signed map lists, or before `finalise` the site's signed settings. So change a guarded site's `witnesses` only in the operator's directory.
+5. Each recovery node fetches the site's [deeds](../../docs/keepers.md#deeds) from the recorders, and from the site if that is back. Earlier keys come under one-time pad from their other node, or from their keepers.
+6. A deed ends only when those holders say that its key is finished. A site that is back has them withdraw a key before it lets that expire.

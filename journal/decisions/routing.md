@@ -252,3 +252,13 @@ Within one stock, pairs of applications share max-min too, by what each has had 
 
 A source tops up a stock when it falls below 1.5 s of demand. Each shipment spends 4 bytes on a check value, and a large one leaves key idle, so a **lot** is sized to make the sum of the two least. It holds up to 20 s of demand over a rich path and shrinks as the path drains, to a single key for a new stock on empty links. A stock that has just been refused waits until its path can carry 128 bytes.
 Requests that were refused, for any reason, stop counting as demand 2 s after the last of about their size. A destination that is asked for once gets that one key. Before its first request, each `status` call earns it one key, and up to 19 while links are rich.
+
+## Finer rules
+
+[The manual](../../docs/routing.md) of release 0.5.0 leaves these out.
+
+When far trunks have much urgent news at once, it is passed on every 10 ms.
+
+Those who ask for little are served even while a link is empty for a moment. A stock that is short keeps keys for such pairs, and one that takes under half of its ration holds its next key. One that gets only a key now and then may draw on what a dry link has set aside.
+
+A link is dearer the less it has now, and the less it has had over 100 s. If it gets its key in bursts, what must last until the next burst is set apart, and only the rest is priced.

@@ -133,3 +133,13 @@ Successive exports then have it twice, with the same time, and `audit` counts it
 
 Before format 5, replies left up to half a second ahead of their entries, and after a crash the node recorded every key on its disk as `in-doubt`.
 `verify` lists those that no other entry settles. It names a gap where such a release had crashed just before the upgrade.
+
+## Finer rules
+
+[The manual](../../docs/storage.md) of release 0.5.0 leaves these out.
+
+A write that nothing waits for is committed after 400 ms.
+
+While syncs take 2 to 95 ms, up to eight commits overlap, unless that slows them.
+
+Each batch's key is derived with HMAC-SHA-256 from a random 192-bit salt and the storage key.

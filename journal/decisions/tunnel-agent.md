@@ -39,3 +39,9 @@ loaded: WireGuard reads it at the next handshake, and strongSwan only in a new I
 On both devices, unless it names one: a restart or loss of the key at either end (a new key within 3 s); two children, with strongSwan's own rekeys every 3 and 4 s;
 `swanctl --load-all`; a key's expiry with the other agent dead and the wire cut. With the guard unloaded and no session, packets did leave in clear, so the guard is what stops them.
 They also left while strongSwan was dead, until the gateway had a blackhole route.
+
+## Finer rules
+
+[The manual](../../docs/tunnels.md) of release 0.5.0 leaves these out.
+
+In [`many.sh`](../../crates/tunnel/tests/many.sh), with both sites and the key network on four cores, one agent rekeyed 500 WireGuard tunnels every 10 s in about 40 MB. With 500 IPsec tunnels to one peer, strongSwan needed 12 to 16 s.

@@ -181,3 +181,46 @@ A site can end on the other side if the split parts its own machines first, or i
 
 A machine of a pair starts without a role, so no peer would see it as a rival. While it waits, it asks its partner and its witnesses, who challenge the process of that machine that they deal with.
 If that one answers, and has a role, the waiting one stops as in step 5. It takes the partner's word, or that of half of the witnesses. A new process makes and takes no offer until 150 ms after it has reached its partner, so that the answers come first.
+
+## Finer rules
+
+[The manual](../../docs/takeover.md) of release 0.5.0 leaves these out.
+
+The active run proposes a view for each [grant](../../docs/protocol.md#pools-and-grants), for a new lease, to name a witness that has restarted, and every 4 s.
+
+### States
+
+| State | The machine | It goes to |
+|---|---|---|
+| Waiting | Has no role. Every run starts here. | **Active** when its proposal is chosen. **Standby** when the active run opens a session. **Relaying** if the node has one machine, or a `take-over` finds no quorum. **Replaced** if another process of its machine has a role. |
+| Relaying | Runs the node on fresh link key, and gives applications none | **Active** when its proposal is chosen |
+| Active | Serves | **Waiting** when it hands over, or hears of another's view |
+| Standby | Stores and confirms commits | **Waiting** when a heartbeat is overdue, or the connection closes |
+| Replaced | Refuses every call | Nothing, until it is restarted |
+
+A machine proposes itself only once it has [sealed](../../docs/recorders.md#when-the-machine-restarts) any recorder, and knows that its partner cannot have a [later disk](../../docs/standbys.md#after-a-blackout).
+[The journal](views.md#who-may-propose-itself) has each case.
+
+The active machine hands over if its own disk is slow, it is stopping, or its certificate is about to expire. It sends its last commit and stops, and the standby proposes a view of both.
+
+| Timer | Length |
+|---|---|
+| Between heartbeats | 20 ms, or 45 when idle |
+| A standby stops once a heartbeat is overdue by | 50 ms, or 350 if no view names it |
+| A standby is dropped once it has owed an answer for | 48 ms |
+| A disk is slow if a commit takes | 100 ms longer than on the other, or over 95 ms for half a second |
+| A silent named run is waited for, before a wide quorum | 1 s, or 5.5 s by the active run |
+
+Before either gives up, it takes the other's **pulse**, from a thread and on a connection of their own. If that one's engine is behind with its work but has not hung, it gets 100 ms more. A machine that is itself short of CPU gives it up to 5 s, since a change of role would add to the load.
+One with no pulse gets only about as long as this machine's own stalls. A standby refuses calls once its partner is 300 ms overdue.
+
+### Quorums
+
+A quorum has one of the node's machines, and is of two kinds:
+
+| Quorum | Needs | The lineage |
+|---|---|---|
+| Named | Most of the named runs, or half with the first | Goes on |
+| Wide | Any runs of 4 of 5 witnesses, or of all of 3 or fewer. With all of the node's machines, any runs of most. | Begins anew, so the reserves are frozen or discarded |
+
+If the last view has a standby, a wide quorum needs both machines or the operator's word, unless the site has a [recovery node](../../docs/recovery.md#limits).
