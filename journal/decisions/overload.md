@@ -268,3 +268,9 @@ Every reply waits for a commit, which large calls make slow. So bulk and normal 
 The rest wait, and are refused as `overloaded` after 90 ms. Higher classes have no such bound.
 
 Source addresses take turns at handshakes, and in a rush each one's newest caller goes first.
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+The queue by which a machine refuses includes what a busy machine's calls wait for commits and its standby.
