@@ -102,3 +102,12 @@ A plain copy that has made no change is unknown, so run `renew --operator` in ea
 
 - A name that was once revoked accepts only certificates issued or installed since. `sign` and `install-cert` refuse every key that was issued or installed for it before, and each that the nodes last saw it call with.
   `install-cert` also refuses any certificate whose validity began before the revocation, unless it answers the directory's own request. If the CA has only dated a new one back, add `--force`.
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+For `trust-ca`, beside the name constraints that [the manual](../../docs/certificates.md#applications-with-their-own-ca) describes:
+
+- A CA that is permitted only IP addresses certifies no ID, but for bare words if it may certify operators. One that is permitted a `directoryName` and no DNS names certifies only the bare words that you list with `--id`, which replaces its last list.
+- A node names its CAs to a caller only while their subjects total under 15 kB. Past that, a caller with several certificates must choose one itself.
