@@ -34,3 +34,17 @@ Only the last was built. The others were ruled out by reasoning.
 - `no-key` was cleared only by a block, which a resting link may not draw for minutes.
 - The count is read every second, since a stuck one must be probed, and the answer seen, before the alarm's 5 s are up.
 - The session's secret is replaced only with a block. A full link whose device makes nothing keeps it, as a dry link does.
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+A full link reads the device's count each second, and draws only to see that the device works. That pushes as much old key out of the reserve.
+
+| The device's count | A full link draws |
+|---|---|
+| Shows no new key | Nothing. `no-key` is raised, as for a cut. |
+| Rises | A hundredth of the link's rate at most |
+| Is within a sixteenth of its capacity, is missing, or does not fall when key is drawn | A fifth of the link's rate, up to 4 kbit/s |
+
+All that a link discards, whatever the reason, is counted in `keybraid_link_unkept_bytes_total` at its leader. `keybraid report` lists it as `discarded`, hourly or when a reserve is given up. Key that a full device would have dropped is left out.

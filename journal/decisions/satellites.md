@@ -19,3 +19,9 @@ Two nodes with `kbps = 0.0926, burst_s = 10800`, devices of a real size, a head 
 That is one run, of 150 s of CPU, so `crates/lab/sim/tests/scenarios/satellites.rs` has bursts 20 minutes apart. Passes that vary in size or time were not run, nor real processes.
 
 The checker allows a shortage one burst to settle in, and takes the network's longest. So it judges the fibres of such a network loosely.
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+On such a link, second lanes, and stocks in a lasting shortage, leave key until the next burst for those that take less.
