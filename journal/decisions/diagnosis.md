@@ -72,3 +72,23 @@ It writes only while the Secret is as its mount shows it, so it never overwrites
 - A machine whose next timer was far off did not notice a pause. One with a partner now sleeps 50 ms at most.
 - `SCHED_IDLE` beside a busy loop made a node 466 ms late, and the example took a minute to get seconds with only that cause. It now stops the node for two thirds of the time, as a limit on CPU does.
 - The link simulator cannot run from a read-only Secret, since it saves changes. Its pod copies it.
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+`call_wait_seconds_total` says [what calls wait for](../../crates/site/core/src/waiting.rs), and `call_waits_overdue_total` which wait ended in a refusal.
+
+What `doctor --config` checks:
+
+| Check | A risk if |
+|---|---|
+| `configuration`, `certificates`, `ports` | The node would not start, or its certificate is not valid now |
+| `limits` | Too few threads, or fewer connections than applications |
+| `disk` | The data folder cannot be written, a sync hangs, or under 64 MB is free |
+| `cores` | It is held up for over 200 ms, twice in 6 s |
+| `device`, `partner`, `witnesses` | A device, the partner or half of the witnesses do not answer. With a standby, a vote would take over 100 ms. |
+| `clock` | It is a minute from the other machines' |
+| `rekeys` | Syncs, the line to the standby or nearest witness, and lateness on its `cores` could add up to over 200 ms |
+
+`explain` asks the pair's two sites, their recorders, and any neighbour or relay that those point to. Older timings are kept in slots of up to a quarter of their age.
