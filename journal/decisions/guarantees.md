@@ -60,3 +60,11 @@ These are the finer rules of release 0.3.0, which [the manual](../../docs/planni
 | A move, new terms, or a removed or slower link | The change always goes through, and guarantees are booked again. Where they no longer fit they lose their backups, and one is suspended only if the paths alone do not fit, which the removal of one link never causes. A moved one comes last. The command says so, and each later change tries again. |
 | A revocation | Ends the application's guarantees. After a [delta](../../docs/operations.md#how-a-change-spreads), their rates stay booked until the next whole edition. |
 | `guarantee-at-risk` | Raised for a booked link that is down, yields nothing, or gave less than is booked over 20 s or eight bursts. A node raises it for itself while a guarantee from there is not fully booked. |
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+- Each guarantee books a path and a backup. A pair that is shielded or refuses single paths books two paths and a backup. A pair within one site books that to each of its two [keepers](../../docs/keepers.md), at 1.5 times its rate.
+- With recovery nodes, it also books a path between each other two nodes that the pair can be at, around the homes that it has left.
+- A link gives up to 70% of its nominal rate to guarantees. It saves what they do not use until it holds one key for each, and then gives that to other traffic.

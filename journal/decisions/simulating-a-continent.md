@@ -37,3 +37,14 @@ The agenda sorts only its next 256 µs, and its events are smaller. A run's last
 | Skip wake-ups that the machine no longer wants | They are 3% to 6% of turns, and skipping them would change every history. |
 | Search the backbone first, for a route to a new city | By calculation such searches are 5% of a median node's CPU at 5,000 nodes, and it would change routes. |
 | Wake only the stocks that a sync concerns | The hub runs every waiting stock after each sync. That is the suspect for its CPU, by reading only. |
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+A network from `keybraid generate` has 12 or more nodes and 10 to 500,000 pairs, and survives the loss of any one node.
+Links give 2 to 40 kbit/s. To reach `--supply`, they are slowed and then demand is scaled.
+
+A `continent` differs. It has 5,000 nodes by default, with a city and 5,000 pairs for every 50. Trunks have a relay every 70 km, up to three cities lie overseas, and some sites have one link.
+Links give up to 500 kbit/s, or more where `--supply` needs it. A fifth of the pairs rekey every second and the rest every 10 to 120 s. A tenth are between cities, and 2.2% belong to one hub.
+With `--traffic`, or few pairs, generating thousands of nodes is slow.

@@ -46,3 +46,10 @@ instead: with 63 links full at once, prices hold only for small changes. We now 
 
 With `RAYON_NUM_THREADS=2`, in a release build on a busy AMD EPYC machine: `steady` took 1.9 s, `crashes` (15 phases) 5.1 s, and 1,000
 generated nodes (8 phases) 4.5 s. The slowest network tried, 17 joined copies of Tidewater that are all near their bound, took 51 s.
+
+## Finer rules after 0.4.0
+
+The manual leaves these out.
+
+The bound is exact up to 400 links. Above that it is solved to 0.1%, and losses to 0.5%. Above 4,000 links, `plan` may list a loss that causes no shortage, but it overlooks none.
+Without `--all-phases`, only 4,000 ÷ links phases get `second_path`, `losses` and `upgrades`.
