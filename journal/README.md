@@ -32,6 +32,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [recording-ahead](decisions/recording-ahead.md): why every reply still waits for a sync.
 - [link-devices](decisions/link-devices.md): drawing from devices that disagree.
 - [outbox](decisions/outbox.md): each message waits for its commit, by its kind.
+- [commit-order](decisions/commit-order.md): one sync and one round trip for a call.
 - [late-marks](decisions/late-marks.md): marking a key that a retry may have fetched over one path.
 - [skip-terms](decisions/skip-terms.md): settling at enrolment whether a SKIP slave takes one path.
 - [full-links](decisions/full-links.md): what a link with a full reserve draws from its device.
@@ -49,6 +50,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [guarantees](decisions/guarantees.md): key held for critical pairs, and rates that are reserved.
 - [distance](decisions/distance.md): far pairs that wait for nothing far.
 - [slow-pairs](decisions/slow-pairs.md): supply for pairs that seldom ask.
+- [fair-queues](decisions/fair-queues.md): modest pairs in a shortage, and why fair queues lost.
+- [satellites](decisions/satellites.md): links whose key comes hours apart.
 - [hard-paths](decisions/hard-paths.md): refusals on paths that are hard to find or to cross.
 - [sharing-a-stock](decisions/sharing-a-stock.md): fairness between pairs of applications at the same two nodes.
 - [solving-the-bound](decisions/solving-the-bound.md): computing the most that any routing could carry.
@@ -62,14 +65,18 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [daemon](decisions/daemon.md): driving the core, and connecting ahead.
 - [http-and-certificates](decisions/http-and-certificates.md): the HTTP server, the client, and roles in certificates.
 - [overload](decisions/overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
+- [feedback-under-load](decisions/feedback-under-load.md): why a busy network stayed overloaded.
 - [gathering](decisions/gathering.md): sharing commits on an overloaded machine.
 - [overlapping-commits](decisions/overlapping-commits.md): rekeys in time on disks that take 70 ms.
 - [simulator-threads](decisions/simulator-threads.md): one history on any number of threads.
+- [simulating-a-continent](decisions/simulating-a-continent.md): what grows with the number of nodes.
 - [handshake-storms](decisions/handshake-storms.md): callers who hang up and dial again.
 - [quick-build](decisions/quick-build.md): a release build for half the CPU.
 - [store](decisions/store.md): a journal in front of SQLite.
 - [log-records](decisions/log-records.md): one record for a commit's keys, and packed pages.
 - [threads-and-ticks](decisions/threads-and-ticks.md): a thread for the engine, and work in ticks, which both lost.
+- [fewer-turns](decisions/fewer-turns.md): why a rekey costs more CPU than in 0.4.0, and what won some back.
+- [engine-work](decisions/engine-work.md): less work for a hub's engine.
 - [shards](decisions/shards.md): a design for a hub on many cores, not built.
 - [audit-trail](decisions/audit-trail.md): a trail that outlives a node, and signed exports.
 
@@ -82,6 +89,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [gateway](decisions/gateway.md): exchanging keys with another operator.
 - [deltas](decisions/deltas.md): a large directory changes by signed deltas.
 - [heads-and-pieces](decisions/heads-and-pieces.md): a signed head, on which a starting node waits with no limit.
+- [whole-editions-at-a-million](decisions/whole-editions-at-a-million.md): their memory, and revocations that go ahead of one.
 - [standby-machines](decisions/standby-machines.md): a standby's identity, clients and costs on real machines.
 - [telling-the-operator](decisions/telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.
 - [tunnel-agent](decisions/tunnel-agent.md): keying WireGuard and IPsec.
@@ -99,6 +107,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [counting-keys](decisions/counting-keys.md): when a key counts in the history.
 - [old-disks-and-revocations](decisions/old-disks-and-revocations.md): no earlier bundle or snapshot undoes a revocation.
 - [gateway-register](decisions/gateway-register.md): a register of IDs for each gateway.
+- [gateway-commits](decisions/gateway-commits.md): fewer commits in a row across a gateway.
 - [unsafe-tunnel-layouts](decisions/unsafe-tunnel-layouts.md): refusing layouts that cannot be made safe.
 
 ## Testing
@@ -154,6 +163,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [store-and-takeovers](reviews/store-and-takeovers.md): a model's fault check of the log records, takeovers and the upgrade.
 - [proxy](reviews/proxy.md): a model's review and trials of the proxy and the Java client.
 - [changed-checks-for-0.5.0](reviews/changed-checks-for-0.5.0.md): which checks changed with those, and which are looser.
+- [features-and-protocol-for-0.5.0](reviews/features-and-protocol-for-0.5.0.md): a model's trials of HSMs and diagnosis, and its recorded clients under faults.
+- [commit-order-and-hub](reviews/commit-order-and-hub.md): a model's reading of those changes, and of the last changed checks.
 
 ## Measurements
 
@@ -175,6 +186,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [release-0.4.0](measurements/release-0.4.0.md): five drills beside 0.3.0, with every run.
 - [fixes-after-0.4.0](measurements/fixes-after-0.4.0.md): three drills beside 0.4.0, mostly on starved hosts.
 - [first-redesigns-after-0.4.0](measurements/first-redesigns-after-0.4.0.md): slower than 0.4.0 in most cases, and worse at takeovers.
+- [takeovers-after-the-loop](measurements/takeovers-after-the-loop.md): the takeover drill and overloads, once that loop was broken.
+- [fresh-seeds-after-0.4.0](measurements/fresh-seeds-after-0.4.0.md): which seeds ran on which build, and what failed.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.
