@@ -30,6 +30,21 @@ These are the first 2 s after a start with almost no traffic, once each. The sec
 **The ordering thread.** [Turns](simulator-threads.md) are handed out in batches every 25 µs, in place of a task for each. Copies for the checker, the reading of packets and the dropping of unread commits have moved into the turn.
 The agenda sorts only its next 256 µs, and its events are smaller. A run's last calls use the threads too. These were not timed, alone or together, for want of a quiet machine.
 
+## Where it stands
+
+`python3 -m journal.measurements.simulated_continent JOBS 10 NODES`: seed 7331, 30 s of head start and **only 10 s of traffic**, with the three faults. One run each, of a build with debug assertions on a host with a load of 200.
+
+| Nodes | CPU; memory | Missed, mainland and overseas | Median node: CPU in µs, packets, bytes and gossip, each second | Hub, cores |
+|---|---|---|---|---|
+| 500 | 166 s; 1.4 GiB | **1** and 65, of 109,292 | 20,300; 341; 55,900; 14,200 | 0.14 |
+| 5,000 | 2,516 s; 15 GiB | **138** and 148, of 1,091,394 | 28,400; 378; 90,000; 35,500 | **2.5** |
+
+There was no violation, and no miss within a city. All but two misses were `warming_up`, and all but one were cold. They were not traced.
+The median node's CPU grows 1.40 times, which is within the target, and its bytes **1.61** times, which is not. Gossip is most of the difference. The hub's 2.5 cores are more than its one engine has, which virtual time hides.
+
+On a quiet 32-core AMD EPYC machine with 28 threads, a release build of `38c5b461` took 28 s for 250 nodes and 42 s for 500. **5,000 nodes had not ended after 300 s** and 3,620 s of CPU, so a minute in ten is not shown, and is unlikely.
+With so many threads 500 nodes take 401 s of CPU, so the hand-over wastes over half.
+
 ## Not built
 
 | Idea | Why not |
