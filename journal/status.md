@@ -4,81 +4,98 @@ Where each issue stands, on the way from 0.4.0 (`e6b9ed0f`) to 0.5.0.
 
 ## First
 
-1. [A1960](bugs/A1960.md): a machine whose HSM is away goes on serving revoked applications. It came with the HSM.
-2. **This build is [slower than 0.4.0, and worse at takeovers](measurements/first-redesigns-after-0.4.0.md).** Tidewater takes 23% more CPU and nearly twice the wait. The takeover drill misses more, and calls hang, in one run before any fault. No cause is traced.
-   `a7ea154d` missed 4 and 7 with files in memory, and `f32312dd` [11 to 103,043](decisions/pulse.md), so bisect from there. The new shedding and pacing of handshakes are the first suspects. For the CPU they are L1260's syncs, the histograms and locked memory.
-3. [The commit order](decisions/commit-order.md) has landed. See 69.
-4. Run fresh seeds. Only those that the tests pin have run on this code.
-5. A stop with no page yet: a node on an empty disk, with two of its three witnesses up, is sometimes not admitted for 11 s or more. `a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_answered` shows it in one run of six with twelve copies on two cores, at `a7ea154d` too. **It can fail CI.**
+1. **Takeovers at high load still miss rekeys** (68), and [a rekey costs more CPU than in 0.4.0](decisions/fewer-turns.md) (70).
+2. Trace the three [fresh seeds](measurements/fresh-seeds-after-0.4.0.md) that stall with slow disks, and the [gateway pairs that stayed refused](reviews/features-and-protocol-for-0.5.0.md#promises-under-load) in two starved runs.
+3. The last check of 75, the figures in `docs/performance.md`, and the version.
 
 ## 67: use no key twice, lose none, give no wrong answer
 
-The README lists no loss, leak or wrong answer but the nine limits. K948, K1282, K1521, K1741, L936, L1541, L1700, L1703, L1747, W1264, W1561 and W1721 were fixed before any speed work, and so was L1800.
+Each of the fifteen [narrower cases](reviews/changed-checks-after-0.4.0.md#closed-with-a-narrower-case-left) but S1020's has been staged.
+
+| Outcome | Cases |
+|---|---|
+| Fixed | A1960, K1361, K1744, L21, L673, W1263, W1681, K490's files, K1093's last keeper, L1490's crowding, and W1262 within a boot |
+| Found and fixed | L2000, L2001, K2140, K2141, K2143 and L936 at a start. L2125 and W2144 came with a fix of K1002's. |
+| Under one of the nine limits, with a test | T781 (K726), the rest of L1490 and K1481 (L1200), `--force` (K677), and L1541's cut-off node (L782). The titles of K726 and L1200 are wider. |
+| **Two more limits than the nine** | [W1262](bugs/W1262.md) across a reboot, and [W2080](bugs/W2080.md) |
+| **Still open** | [K2120](bugs/K2120.md), the rest of K490 and K960. Five answers were weighed, and none was built. |
+| Not fixed, and with no line in the README | W1264's three miscounts, which `in_doubt` now bounds. L78's imported key, past the fault budget. S1020's wait. L1747's reserve. |
 
 | Done when | State |
 |---|---|
-| 1. Tests, and someone else has tried to break each change | Partly. [A tester](reviews/store-and-takeovers.md) had the store, takeovers and the upgrade, for 20 minutes and without approvals. Nobody has tried the fixes to tunnels, gateways and lifetimes, or a far recorder's second try. [Fifteen narrower cases](reviews/changed-checks-after-0.4.0.md#closed-with-a-narrower-case-left) have no test, and are not among the nine. |
+| 1. Tests, and someone else has tried to break each change | Partly. [A tester](reviews/features-and-protocol-for-0.5.0.md) compared 96,000 keys under faults, with every feature on, and [another model read](reviews/commit-order-and-hub.md) the changes. Nobody else has tried that tester's own fixes, satellites, revocations that go ahead of an edition, or a peer that repeats IDs. |
 | 2. Sending before a commit is ruled out by type | For messages and replies. [The outbox](decisions/outbox.md) lists what no type holds. |
-| 3. Only the nine limits are left | As listed, but for A1960 and those narrower cases |
-| 4. The judges, and 30,000 fresh seeds | T780 and T782 are open. **No fresh seeds have run.** |
-| 5. The main job runs | `drill steady` missed nothing on 8 quiet cores, in three runs. With standbys and tokens it missed nothing on 16, in one run each with 5 and 10 ms syncs. |
-
-- L1541's fix has a cost: with a far, slow recorder a first try gets `overloaded`, and the second is served. Its first form let IDs fall, which the search caught. The mend has no scripted test, and nor has that of an underflow in `on_owner_returned`. Two more places were suspected of that underflow by reading: `on_read_away` and `believe`.
-- **Some of those were closed in part by a weaker promise.** L1541's cut-off case is not fixed: it widens the limit L782 to audit entries. W1264 left three miscounts as limits in `docs/history.md`. K490 and K960 left theirs in `docs/tunnels.md`.
-- L1747: the reserve still goes when witnesses restart together. That is now counted and logged.
-- K1741's fix widens S1742.
-- S88 and S420 were closed because their last seeds pass. Neither was traced, and no others were sought.
-- Of the outside scripts, K1481's can no longer hold, since it forbids a repeat. Neither whole set has been run.
+| 3. Only the nine limits are left | No: see above |
+| 4. The judges, and 30,000 fresh seeds | T780 is open. 21,100 [seeds](measurements/fresh-seeds-after-0.4.0.md) have run, **only 3,300 of them near this code**, where they showed no loss. |
+| 5. The main job runs | `drill steady` misses nothing on 8 quiet cores |
 
 ## 68: takeovers and overload
 
-None of the six points is met.
+None of the six points is met. The collapse after the first redesigns was [a loop](decisions/feedback-under-load.md) that began when the drill's proxy and generator starved. **What ended the hangs was a change to the drill.** The product's two changes showed no clear gain by themselves.
 
-| Part | State |
+| Point | [Last measured](measurements/takeovers-after-the-loop.md) |
 |---|---|
-| [A backlog](decisions/takeover-with-a-backlog.md) | With a million keys a kill costs 97 ms, a hand-over 295 ms and a restart of both machines 4.8 s, in single runs. P1400 and S1820 are fixed. S1820 has no test in CI. |
-| [Busy or dead](decisions/pulse.md) | Built. S797 is closed, and the drill shows no gain. |
-| The drill | Worse than 0.4.0: see above. |
-| [Past capacity](decisions/overload.md) | With standbys, late calls fell from 5–7% to 2–4%. Half of capacity is served, against 70%. Slower handshakes now fail `bench reconnect`'s 5 s. |
-| Not tried | Points 2 and 5, five times capacity, a machine lost at every site, refusing handshakes, and P3, P51, P52, P460, P560, P1265 and S90 |
+| 1. The drill | 40 and 486 of 135,000 missed, and 20,297 on a starved host, where 54 calls hung |
+| 2. 70% of the peak | Four faults cost 11,401 and 94,132 rekeys. The calls wait for commits and the partner, on mostly idle cores. Not traced. |
+| 3. A million keys | A kill costs 97 ms, a hand-over 295 ms and a restart 4.8 s, in [single runs](decisions/takeover-with-a-backlog.md) |
+| 4. Twice capacity | 75% to 85% of it is served. Up to 3.5% of calls are late, and critical ones are refused. Five times was not tried. |
+| 5. Reconnecting | Connected pairs miss 2,600 to 6,100. Try putting closes behind requests. |
+| 6. The README's stops | Not tried: S90, P3, P4, P51, P52, P410, P460, P560 and P1265. S88 is open again, and P2040 is new. |
 
 ## 69: one commit order
 
-Not landed. The patch applies to `a1c3c02d`, and has its decision and its model. In the simulator it halves the median at 5 and 10 ms syncs, and overlapping commits from 2 ms gives over half of that gain. It orders steps by receipts, in place of the study's rules A to E.
+[Landed](decisions/commit-order.md).
 
-Before it lands, trace seed 579 (**a loss**), 962 and 1458, which fail with it and pass without. Nobody else has tested it. Points 2, 3 and 5 are not met by it. Of `Ledger`'s 214 methods, 56 have moved to other types.
+| Point | State |
+|---|---|
+| 1. Half the wait | Nearly: 26 to 14 ms at 5 ms syncs, and 49 to 25 at 10, for 20% to 33% more CPU. The two steps were timed apart only in the simulator. |
+| 2. 60 ms syncs | About 2 in 27,000 warm rekeys miss. P531 is open, and P1331 within a site. |
+| 3. Gateways | [Seven commits in a row](decisions/gateway-commits.md), from nine, against four. P530 is open. |
+| 4. The model | It catches each planted break. The 50,000 seeds have not run. |
+| 5. One fetcher | Not done. Their rules differ, and 0.4.0 needs their messages. |
+| 6. The ledger's types | 56 of its 214 methods have moved |
 
 ## 70: twice the rate
 
-Missed so far: in one run, `four-cores` gave 0.84 of 0.4.0's rate, and 1.2 with standbys and tokens. [A log record for each commit](decisions/log-records.md) landed, and a key takes 400 to 900 bytes, from 1,200 to 1,600. `bench hub` exists, and serves about 25,000 rekeys a second on 8 cores, of which it uses 2.4.
-[Ticks and a thread for the engine](decisions/threads-and-ticks.md) lost. [Shards](decisions/shards.md) are designed, and not built.
+Every target is missed.
 
-Most changes to speed were not timed alone: the parts of the log record, the shedding, and the work on takeovers.
+- The recorder's sync (L1260) is why a rekey costs more than in 0.4.0. [Fewer turns](decisions/fewer-turns.md) won back 7%. The floor with that sync is computed at 1,290 µs a rekey in Tidewater, above the target's 1,070.
+- A hub's [engine does 30% less](decisions/engine-work.md). Eight cores serve about 29,000 rekeys a second, from about 21,000, in runs of 7 s. That is at most 2.1 times two cores. [Shards](decisions/shards.md) are not built.
+- A read key takes 350 to 970 bytes. Active machines grow by 0.1 to 0.2 MB a second, which is not traced. No run has lasted an hour.
+- `demo` on two cores was not run. Most changes' own gains are from counts or single profiles.
 
 ## 71: a continent
 
-[Four of the study's five steps](decisions/slow-pairs.md) landed, in a changed form, each tried on one or two seeds. P799 and P550 are closed. Two cities refuse nothing at 95% over 90 minutes, and a far pair's p99.9 is 2.5 ms with jitter.
-Still to do: the bound with second lanes, fair queues, shared checks, satellites, 350 and 5,000 nodes, a million applications, overseas pairs, and Tidewater's other four seeds.
+| Point | State |
+|---|---|
+| 1. Modest pairs | They lose 0.33% over twelve runs, from 2.4%, and 1.55% at worst. That costs 0.8% of the keys served, and 15% more of P9's misses. [Fair queues lost](decisions/fair-queues.md). P7 and P9 are open. |
+| 2. The bound | Tidewater missed nothing at 97.2% on two seeds, and two cities at 95% for 90 minutes. Not tried: 350 nodes, and shared checks. |
+| 3. Far pairs | Met on one seed each, at under 80% of the bound |
+| 4. Other refusals | P140, P212 and P260 are closed. An attempt at P16 gained nothing. Not tried: P303, P761, P1221, S60 and S76. |
+| 5. [Satellites](decisions/satellites.md) | Met in one simulated run. Not tried on real processes. |
+| 6. [5,000 nodes](decisions/simulating-a-continent.md) | Missed. Ten seconds of traffic missed 138 mainland rekeys of 1.09 million, and the hub needed 2.5 cores. Batching the simulator's turns has no measured gain. |
+| 7. [A million applications](decisions/whole-editions-at-a-million.md) | 198 MiB, and revocations in 0.7 s, but not under approvals. P194 is open for an edition that enrols 250,000. |
+| 8. The cluster | Not run, since takeovers still miss on one machine |
 
 ## 72: the proxy and Java
 
-Built, and [reviewed](reviews/proxy.md), although nobody else has read `crates/exchange` again or run libFuzzer. The proxy carries 1.5 times what stunnel does, against an aim of twice on 1,000 connections. It added under 0.2 ms in two runs of three. [S1980](bugs/S1980.md) is open. The Java client's budget for second tries has no test.
+Built, and tried by someone else. S1980 is fixed. The proxy carries 1.5 times what stunnel does, against an aim of twice. libFuzzer has not run.
 
 ## 73: HSMs and the storage key
 
-Built. A1960 is open. A node once crashed in SoftHSM2's thread as it stopped. It now waits for its token's calls, but that cause is inferred, and has no test. Point 2 is not shown: nobody else has tried an HSM with recovery sites, replacement, approvals or the upgrade. Locked memory costs 11% to 22% more of it.
+Each point is [shown](reviews/features-and-protocol-for-0.5.0.md), with SoftHSM2. A token leaves the wait as it was, and takes 3% to 8% more CPU.
 
 ## 74: diagnosis
 
-Built, and not yet tried by anyone else. A pod that loses its volume comes back only if the manifests were applied again after a renewal. `doctor`'s formula was refitted to seven drills, which were not run again, and none had a starved CPU.
+Tried by someone else, who mended four wrong steps of `explain` and two wrong verdicts of `doctor`. The starved drills were not run again after that refit. A pod now comes back by itself, as tested against a real API server.
 
 ## 75: checks, manual and last build
 
 | Step | State |
 |---|---|
-| 1. Quick checks | `.ci/quick` exists. `.ci/run` takes about 26 minutes, against 20. |
+| 1. Quick checks | `.ci/quick` exists. `.ci/run` takes about 28 minutes, against 20. |
 | 2. Code for 0.3.0 | Deleted |
-| 3. Lengths | The README and the changelog are within theirs. The manual is about 4,800 words over. |
+| 3. Lengths | The README and the changelog are within theirs. The manual is about 1,500 words over. Most of what left it moved beside the code or to the journal's "Finer rules". |
 | 4 to 8 | To do. `docs/performance.md` still has earlier releases' figures, and the version is still 0.4.0. |
 
-[The review of changed checks](reviews/changed-checks-for-0.5.0.md) lists those that are looser.
+Two reviews list the checks that are looser: [the first](reviews/changed-checks-for-0.5.0.md), and [the second](reviews/commit-order-and-hub.md#checks-that-the-earlier-review-did-not-cover).
