@@ -98,4 +98,4 @@ Tried by someone else, who mended four wrong steps of `explain` and two wrong ve
 | 3. Lengths | The README and the changelog are within theirs. The manual is about 1,500 words over. Most of what left it moved beside the code or to the journal's "Finer rules". |
 | 4 to 8 | To do. `docs/performance.md` still has earlier releases' figures, and the version is still 0.4.0. |
 
-Two reviews list the checks that are looser: [the first](reviews/changed-checks-for-0.5.0.md), and [the second](reviews/commit-order-and-hub.md#checks-that-the-earlier-review-did-not-cover).
+Two reviews list the checks that are looser: [the first](reviews/changed-checks-for-0.5.0.md), and [the second](reviews/commit-order-and-hub.md).
