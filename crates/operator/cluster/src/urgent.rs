@@ -106,9 +106,10 @@ pub fn revoke_ahead(layout: &Layout, names: &[String]) -> Result<Option<SavedAhe
     let edition = Edition::revoking_alone(&layout.operator().read()?.credentials()?, what, revoked)?;
     urgent.ids.insert(0, edition.id().into());
     urgent.ids.truncate(MAX_EDITIONS);
+    let operator = Operator::of_nodes(layout.clone(), map)?.into();
+    // Last of all that can fail, since it holds from here on.
     Urgent { edition: Some(edition.clone()), ..urgent }.write(layout)?;
     let homes = found.values().flat_map(|app| app.recovery.iter().chain([&app.node])).cloned().collect();
-    let operator = Operator::of_nodes(layout.clone(), map)?.into();
     Ok(Some(SavedAhead { names: found.into_keys().collect(), edition, homes, operator }))
 }
 

@@ -118,6 +118,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
                     make_in(Some(turn), names, (batch, &waiting), dir, manner).await
                 })
                 .await?;
+            waiting.on_made();
             made = last.or(made);
             if is_stream {
                 errands.until(tokio::time::sleep_until((began + SPACING).into())).await;
@@ -129,11 +130,14 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
         unfinished if unfinished.is_empty() => Ok(true),
         unfinished => make_in(None, unfinished, (Vec::new(), &waiting), dir, manner).await,
     };
-    is_done &= outcome.and(moved).map_err(|cause| match made {
+    let outcome = outcome.and(moved).map_err(|cause| match made {
         Some(last) => cause.context(format!("the changes up to line {last} are made")).context(Begun),
         None => cause,
-    })?;
-    if made.is_some() && layout.editions()?.in_force.is_some_and(|last| last.deltas_bytes() > 0) {
+    });
+    is_done &= waiting.end(outcome).await?;
+    if made.is_some()
+        && layout.editions().context(Begun)?.in_force.is_some_and(|last| last.deltas_bytes() > 0)
+    {
         is_done &= send_deltas(&layout).await?;
         is_done = is_done && (!has_moves || moves::see_tokens_follow(&layout, |_| true).await?);
     }
@@ -145,7 +149,8 @@ pub async fn make(mut changes: Vec<(Option<usize>, Change)>, dir: &Path, manner:
     let waiting = Waiting::new(Layout::new(dir)?);
     let may_go_ahead = !manner.offline && changes.len() == 1;
     changes.iter_mut().for_each(|(_, change)| waiting.push(change, may_go_ahead));
-    make_in(None, Vec::new(), (changes, &waiting), dir, manner).await
+    let outcome = make_in(None, Vec::new(), (changes, &waiting), dir, manner).await;
+    waiting.end(outcome).await
 }
 
 /// It also sees to the moves of `names`. In a batch each change has its line, and deltas are sent to every machine only at the end.

@@ -13,8 +13,13 @@ fn lock(net: &Running) -> File {
 }
 
 fn begin(net: &Running, words: &[&str]) -> Child {
+    command(net, words).spawn().unwrap()
+}
+
+fn command(net: &Running, words: &[&str]) -> Command {
     let mut command = Command::new(KEYBRAID);
-    command.arg("admin").args(words).arg("--dir").arg(net.dir()).stdin(Stdio::piped()).spawn().unwrap()
+    command.arg("admin").args(words).arg("--dir").arg(net.dir()).stdin(Stdio::piped());
+    command
 }
 
 /// Returns once the nodes have nothing but the directory's last edition.
@@ -83,4 +88,39 @@ async fn a_revocation_goes_ahead_before_a_whole_edition_has_its_sorted_copy() {
     until("he is shut out", async || !is_admitted(&dave).await).await;
     drop(held);
     assert!(revoke.wait().unwrap().success());
+}
+
+#[track_caller]
+fn assert_fails_and_names_carol(command: Child) {
+    let output = command.wait_with_output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Outcome { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+        .fails(1, r#"the revocations of ["carol"] went ahead"#);
+}
+
+/// W2160.
+#[tokio::test]
+async fn a_stream_that_fails_names_the_revocation_that_has_gone_ahead() {
+    let net = large().await;
+    let (carol, held) = (App::enrolled(net.dir(), "carol"), lock(&net));
+    until("she is let in", async || is_admitted(&carol).await).await;
+    let mut stream = command(&net, &["batch", "-"]).stderr(Stdio::piped()).spawn().unwrap();
+    stream.stdin.take().unwrap().write_all(b"enrol dave --node nowhere\nrevoke carol\n").unwrap();
+    until("she is shut out", async || !is_admitted(&carol).await).await;
+    drop(held);
+    assert_fails_and_names_carol(stream);
+    run_in(net.dir(), "admin enrol dave --node nowhere").fails(2, "nowhere");
+}
+
+/// W2160.
+#[tokio::test]
+async fn so_does_a_lone_revocation() {
+    let net = large().await;
+    let (carol, held) = (App::enrolled(net.dir(), "carol"), lock(&net));
+    until("she is let in", async || is_admitted(&carol).await).await;
+    let revoke = command(&net, &["revoke", "carol"]).stderr(Stdio::piped()).spawn().unwrap();
+    until("she is shut out", async || !is_admitted(&carol).await).await;
+    std::fs::write(keybraid_cluster::Layout::new(net.dir()).unwrap().map(), "[").unwrap();
+    drop(held);
+    assert_fails_and_names_carol(revoke);
 }

@@ -4,9 +4,11 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use keybraid_cluster::{Layout, revoke_ahead};
+use anyhow::Result;
+use keybraid_cluster::{Begun, Layout, revoke_ahead};
 use keybraid_model::normal_name;
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 
 use super::Change;
 
@@ -22,9 +24,18 @@ struct Asked {
     has_gone_ahead: bool,
 }
 
+#[derive(Default)]
+struct Changes {
+    asked: VecDeque<Asked>,
+    /// The names that have gone ahead, of changes that are begun and not yet made.
+    begun: BTreeSet<String>,
+    sending: Vec<JoinHandle<()>>,
+    has_ended: bool,
+}
+
 pub struct Waiting {
     layout: Layout,
-    changes: Mutex<VecDeque<Asked>>,
+    changes: Mutex<Changes>,
     runtime: Handle,
 }
 
@@ -47,7 +58,7 @@ impl Waiting {
     pub fn push(&self, change: &mut Change, may_go_ahead: bool) {
         let is_urgent = may_go_ahead && matches!(change, Change::Revoke { .. });
         let (at, names) = (Instant::now(), change.names().unwrap_or_default());
-        self.changes().push_back(Asked { at, names, is_urgent, has_gone_ahead: false });
+        self.changes().asked.push_back(Asked { at, names, is_urgent, has_gone_ahead: false });
     }
 
     /// The first `count` are about to be made. Returns the names of those that have gone ahead.
@@ -56,13 +67,37 @@ impl Waiting {
         if is_slow {
             self.send_ahead(&mut changes, |_| true);
         }
-        changes.drain(..count).filter(|it| it.has_gone_ahead).flat_map(|it| it.names).collect()
+        let names = gone_ahead(changes.asked.drain(..count));
+        changes.begun.extend(names.clone());
+        names
+    }
+
+    /// Those that were begun have been made.
+    pub fn on_made(&self) {
+        self.changes().begun.clear();
+    }
+
+    /// Nothing goes ahead after this. What has gone holds even if the command has failed, so it is sent and named.
+    pub async fn end<T>(&self, outcome: Result<T>) -> Result<T> {
+        let ended = Changes { has_ended: true, ..Changes::default() };
+        let Changes { asked, begun, sending, .. } = std::mem::replace(&mut *self.changes(), ended);
+        let names = Vec::from_iter(&begun | &gone_ahead(asked));
+        match outcome {
+            Err(cause) if !names.is_empty() => {
+                for send in sending {
+                    _ = send.await;
+                }
+                let cause = cause.context(format!("the revocations of {names:?} went ahead, and hold"));
+                Err(if cause.is::<Begun>() { cause } else { cause.context(Begun) })
+            }
+            outcome => outcome,
+        }
     }
 
     /// None overtakes another change that names its application.
-    fn send_ahead(&self, changes: &mut VecDeque<Asked>, is_due: impl Fn(&Asked) -> bool) {
+    fn send_ahead(&self, changes: &mut Changes, is_due: impl Fn(&Asked) -> bool) {
         let (mut named, mut due) = (HashSet::new(), Vec::new());
-        for asked in changes {
+        for asked in &mut changes.asked {
             let is_first = asked.names.iter().filter(|name| !named.insert(normal_name(name))).count() == 0;
             if is_first && asked.is_urgent && !asked.has_gone_ahead && is_due(asked) {
                 due.push(asked);
@@ -72,18 +107,25 @@ impl Waiting {
         // It is tried again, since another command may be half way through its files.
         let failed = |cause: &_| tracing::debug!("cannot send a revocation ahead: {cause:#}");
         if !names.is_empty()
+            && !changes.has_ended
             && let Ok(Some(saved)) = revoke_ahead(&self.layout, &names).inspect_err(failed)
         {
             due.into_iter().for_each(|asked| asked.has_gone_ahead = saved.names.contains(&asked.names[0]));
             let count = saved.names.len();
-            self.runtime.spawn(async move {
+            let send = async move {
                 let holders = saved.send().await;
                 println!("Revoked {count} ahead of a slow change, and spreading from {holders} machines.");
-            });
+            };
+            changes.sending.retain(|it| !it.is_finished());
+            changes.sending.push(self.runtime.spawn(send));
         }
     }
 
-    fn changes(&self) -> MutexGuard<'_, VecDeque<Asked>> {
+    fn changes(&self) -> MutexGuard<'_, Changes> {
         self.changes.lock().expect("no holder panics")
     }
+}
+
+fn gone_ahead(changes: impl IntoIterator<Item = Asked>) -> BTreeSet<String> {
+    changes.into_iter().filter(|it| it.has_gone_ahead).flat_map(|it| it.names).collect()
 }
