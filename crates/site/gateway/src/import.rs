@@ -174,12 +174,14 @@ impl Gateway {
             let crossing =
                 |entry: &Entry| Crossing { kind: Kind::Imported, id: entry.id, own_id: Some(entry.pad) };
             self.record(route, entries.iter().map(crossing).collect()).await?;
+            // First, since a void of all keys may list this book alone.
+            let own = book.begin(route, Change::Put { entries: entries.clone(), keep_s }, false)?;
             // Their syncs then run beside this book's, and `relay` finds the rows stored.
             let others = Vec::from_iter(route.holders().filter(|it| !it.is_this_one).cloned());
             for entries in in_errands(&entries).map(Vec::from) {
                 drop(self.ask_each(&others, route, &Task::Book(Change::Put { entries, keep_s })));
             }
-            rows.extend(book.apply(route, Change::Put { entries, keep_s }, false).await?);
+            rows.extend(own.await?);
             Ok(rows)
         };
         storing.await.inspect_err(|_| self.host.pass(pad_ids))

@@ -111,8 +111,18 @@ impl Book {
         change: Change,
         has_caught_up: bool,
     ) -> Result<Vec<Row>, Failure> {
+        self.begin(route, change, has_caught_up)?.await
+    }
+
+    /// Queues the change at once, so that any later job sees it.
+    pub fn begin(
+        &self,
+        route: &Route,
+        change: Change,
+        has_caught_up: bool,
+    ) -> Result<impl Future<Output = Result<Vec<Row>, Failure>>, Failure> {
         let (pair, peer) = (route.pair.clone(), route.peer.clone());
-        self.run(move |table| Chapter { table, pair: &pair, peer: &peer, has_caught_up }.apply(change)).await
+        self.queue(move |table| Chapter { table, pair: &pair, peer: &peer, has_caught_up }.apply(change))
     }
 
     /// Returns its place.
@@ -126,13 +136,20 @@ impl Book {
         &self,
         work: impl FnOnce(&Table) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
+        self.queue(work)?.await
+    }
+
+    fn queue<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Table) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<impl Future<Output = Result<T, Failure>>, Failure> {
         let (answer, outcome) = oneshot::channel();
         let job: Job = Box::new(|table| {
             let done = work(table)?;
             Ok(Box::new(|| drop(answer.send(done))))
         });
         self.jobs()(job).then_some(()).ok_or(Failure::OVERLOADED)?;
-        outcome.await.or(Err(Failure::OVERLOADED))
+        Ok(async { outcome.await.or(Err(Failure::OVERLOADED)) })
     }
 
     fn jobs(&self) -> &Submit {

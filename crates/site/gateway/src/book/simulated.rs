@@ -16,10 +16,11 @@ impl Book {
         disk: Arc<Mutex<Connection>>,
         sealing: Sealing,
         sync_time: impl Fn() -> Option<Duration> + Send + 'static,
+        has_room: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
         let (book, (sender, mut jobs)) =
             (Self::new(Path::new(""), sealing), tokio::sync::mpsc::unbounded_channel());
-        _ = book.jobs.set(Box::new(move |job| sender.send(job).is_ok()));
+        _ = book.jobs.set(Box::new(move |job| has_room() && sender.send(job).is_ok()));
         let seal = Table::prepare(&lock(&disk), &book.sealing).unwrap();
         let (losses, mut ticked, mut waiting) = (book.losses.clone(), Instant::now(), Vec::new());
         tokio::spawn(async move {

@@ -25,6 +25,8 @@ pub struct Run {
     pub name: String,
     pub id: u64,
     pub is_alive: AtomicBool,
+    /// Its book takes no job.
+    pub has_full_queue: AtomicBool,
 }
 
 impl Run {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use tokio::time::sleep;
 use uuid::{Builder, Uuid, Version};
 
 use super::applications::{dec_keys, enc_keys};
-use super::stranger::{new_key, pair, send};
+use super::stranger::{new_key, pair, send, void};
 use super::world::{PEER, World, empty_disk, ms, pairs};
 use super::{CALM, SETTLING, shows, where_first, with_a_gate_of};
 use crate::planted::Bug;
@@ -149,4 +150,29 @@ fn a_void_that_has_yet_to_reach_the_far_slaves_node_leaves_the_warning() {
             assert!(!warns_of_voids(world).await);
         },
     );
+}
+
+/// W2161. The queue fills at each moment of the call in turn.
+#[test]
+fn a_void_of_all_keys_ends_one_whose_call_met_a_full_queue() {
+    with_a_gate_of(1, async |world| {
+        sleep(SETTLING).await;
+        let (run, _) = world.network(0).servers["gate"].run.clone().unwrap();
+        let (pair, mut served) = (pair("alice"), BTreeSet::new());
+        for lag_ms in 0..80 {
+            let keys = [new_key(u128::from(lag_ms) + 1)];
+            let fill = async {
+                sleep(ms(lag_ms)).await;
+                run.has_full_queue.store(true, SeqCst);
+            };
+            served.insert(tokio::join!(send(world, 0, &pair, &keys), fill).0.is_some());
+            run.has_full_queue.store(false, SeqCst);
+            sleep(SETTLING).await;
+            assert!(void(world, 0, &pair, &[]).await.unwrap().is_success());
+            sleep(SETTLING).await;
+            let collected = dec_keys(world, 0, &pair, &[keys[0].0], None).await;
+            assert!(collected.is_err(), "the key outlived the void, with a lag of {lag_ms} ms");
+        }
+        assert_eq!(served.len(), 2, "the lags must span the call");
+    });
 }

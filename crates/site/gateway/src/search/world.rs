@@ -204,7 +204,14 @@ impl World {
 
     pub fn boot(self: &Arc<Self>, number: usize, name: &str) {
         let (id, is_alive) = (self.draw((number, name), u64::MAX), AtomicBool::new(true));
-        let run = Arc::new(Run { world: self.clone(), number, name: name.into(), id, is_alive });
+        let run = Arc::new(Run {
+            world: self.clone(),
+            number,
+            name: name.into(),
+            id,
+            is_alive,
+            has_full_queue: false.into(),
+        });
         let urls =
             Vec::from_iter(self.network(1 - number).machines("gate", "").into_iter().map(|it| it.name));
         let urls = Vec::from_iter(
@@ -223,10 +230,12 @@ impl World {
         let is_gateway = self.network(number).gateways().contains(node_of(name));
         let peers = settings.into_iter().filter(|_| is_gateway).map(peer).collect();
         let (disk, own) = (self.network(number).servers[name].disk.clone(), run.clone());
+        let queued = run.clone();
         let book = Book::simulated(
             disk,
             Sealing::new(name.as_bytes(), self.network(number).is_finalised),
             move || own.sync_time(),
+            move || !queued.has_full_queue.load(SeqCst),
         );
         let gateway =
             Gateway { state: Arc::new(State::with(peers, book, Some(run.clone()))), host: run.clone() };
