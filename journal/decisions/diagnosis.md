@@ -92,3 +92,27 @@ What `doctor --config` checks:
 | `rekeys` | Syncs, the line to the standby or nearest witness, and lateness on its `cores` could add up to over 200 ms |
 
 `explain` asks the pair's two sites, their recorders, and any neighbour or relay that those point to. Older timings are kept in slots of up to a quarter of their age.
+
+## `doctor` after the refit
+
+A model that wrote none of `doctor` ran `journal/measurements/doctor_cpu.py` on `7e4419a4`, a release build with 16 codegen units. Both sites of one pair share a core, and keep their files in memory.
+`--config` runs on that core under the same trouble, then 240 rekeys on a schedule, then `--dir`. One run each. CI was running on the host, at a load of 30 to 140 on 32 cores, so the core was not wholly the trial's.
+
+| The CPU | Fitted to it | Missed | Longest, ms | `--config`, and its estimate in ms | `--dir`, and its estimate for the master's site |
+|---|---|---|---|---|---|
+| Free | Yes | 0 | 56 | Fit, 0.9 | Fit, 8 |
+| Beside 8 busy loops | Yes | 0 | 46 | Fit, 49 | Fit, 27 |
+| Beside 20 | No | 0 | 157 | Fit, 167 | Fit, 84 |
+| Beside 32 | Yes | 110 | 397 | Unfit, 251 | Unfit, 354 |
+| Beside 48 | No | 136 | 437 | Unfit, 379 | Unfit, 358 |
+| Stopped for 30 ms in 100 | No | 0 | 37 | Fit, 185 | Fit, 16 |
+| For 150 ms in 1 s | No | 0 | 151 | Unfit, 908: **too strict** | Unfit, 447: **too strict** |
+| For 300 ms in 2 s | Yes | 14 | 306 | Unfit, by its stalls | Unfit, 1,775 |
+| For 250 ms in 5 s | No | 3 | 251 | Fit, 1.1: **wrong** | Fit, 8.3: **wrong** |
+
+Both cases of [W2124](../bugs/W2124.md) are now right. Of the five new loads, three are right.
+
+- **Rare stalls pass.** `--config` needs two stalls of over 200 ms in its 6 s. Here it only noted "at most 251 ms" under `cores`. `--dir` passed the site too.
+- **Stalls in every second count as the usual lateness,** so the formula charges one to each of six wakes. These rekeys met one at most.
+
+The earlier table's rows for 128 loops, `nice` 19 and stops of half the time or more were not run again, nor were slow disks and far witnesses.
