@@ -20,4 +20,6 @@ That is 21,100 different seeds, and **not the 30,000 on one build** that the rel
 | 10996416278920, 10996416282882 | With slow disks, a pair is out for too long after every site loses a machine | In the first, with syncs of 50 ms, it is refused for `shortage` for over 0.8 s. Neither is traced. | Not run again |
 | 10996616278876, on the last build | A bulk pair within a site gets no keys, with syncs of 50 ms and some lines of 150 ms | Not traced | Fails, as at `9f06c6ed` |
 
+**Seed 1458, which the tests pin, fails on the last build:** a collected key is still stored after its slave has moved on. On an earlier build that was traced to the search, which begins that minute before a restored key is back. It is not mended.
+
 The seeds that the tests pin found one more wrong answer on the way, [W2144](../bugs/W2144.md). None of the 1,200 fresh runs on those builds did, although they left out the three ranges where it showed.
