@@ -77,6 +77,14 @@ impl Clients {
         excuses.into_iter().for_each(|excuse| lab.safety.use_excuse(excuse));
     }
 
+    /// Whether some node is waiting to be sent a key again that its slave has had.
+    pub fn awaits_collected_keys(&self, world: &World) -> bool {
+        let collected = self.orders.iter().filter(|order| order.collected_at.is_some());
+        collected
+            .filter_map(|order| Some((order.ends?, order.ids[0])))
+            .any(|(ends, id)| <[_; 2]>::from(ends).into_iter().any(|end| awaits(world, end, ends, id)))
+    }
+
     fn waiting(&self) -> impl Iterator<Item = &Order> {
         self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty())
     }

@@ -21,6 +21,8 @@ use crate::world::{Fault, Notice, Trace, TurnCost};
 
 /// Once the faults have ended, links must be back in use and keys flowing within this long.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
+/// Keys that have been read go again as bulk, which can take a thin link this much longer.
+const RESTORING_LIMIT: Micros = 90 * SECOND;
 const CHECK_EVERY: Micros = 500 * MILLISECOND;
 /// Far more than a healthy node sends between two checks.
 const STORM_PACKETS_PER_NODE: usize = 20_000;
@@ -166,7 +168,11 @@ impl Run {
     }
 
     /// Has every pair go on rekeying for a minute, which must finish every key that it had read.
+    ///
+    /// A read key that comes back after a lost disk has its minute from then, so this first waits for those.
     fn move_on(&mut self) {
+        let until = self.lab.world.now() + RESTORING_LIMIT;
+        while self.clients.awaits_collected_keys(&self.lab.world) && self.advance() < until {}
         let began = self.lab.world.now();
         self.clients.are_moving_on = true;
         let steps = [(3 * SECOND, 0)].into_iter().chain([(10 * SECOND, 0); 5]).chain([(10 * SECOND, began)]);
