@@ -32,4 +32,11 @@ When it was first tried, `tidewater_on_slow_lines_refuses_nobody_once_it_has_sta
 
 With it, `simulate saturation --seed 12 --load 1.2654` refuses none of 6,833,144. The other four seeds have not been run again. Seed 1391 is among the 2,000 that the search's test runs.
 
-**Test.** `what_holds_bulk_back_burns_no_key_where_there_is_no_bulk` in `crates/lab/sim/tests/scenarios/thin_supply.rs`. Without the fix, its network burns 1.2% more.
+**Test.** `what_holds_bulk_back_burns_no_key_where_there_is_no_bulk` in `crates/lab/sim/tests/scenarios/thin_supply.rs`. Its first network may burn 0.5% more than with a wide band, and eight together 0.1%. It also runs the first without the fix, which must exceed that.
+
+| Networks | With the fix | With `leeway_s` at 0 |
+|---|---|---|
+| The first | 0.21% | 1.10% |
+| All eight | -0.03% | 0.05% |
+
+So the sum alone, which the test had for a while, passes without the fix: only two of the eight show the bug. The first network's old limit of 0.1% was within its noise, which is about 0.2%.

@@ -46,7 +46,7 @@ fn and_as_well_as_in_the_last_release() {
 }
 
 /// P550. With its band narrow, bulk's window sent normal traffic around every link that was draining, which burnt 1.2% more.
-/// Any change of timing moves one network's figure by 0.2% either way, so this adds up several.
+/// That is in the first of these networks. Any change of timing moves each one's figure by 0.2% either way.
 #[test]
 fn what_holds_bulk_back_burns_no_key_where_there_is_no_bulk() {
     let burnt = |seed, tuning: &'static Tuning| {
@@ -57,12 +57,26 @@ fn what_holds_bulk_back_burns_no_key_where_there_is_no_bulk() {
         assert!(report.passed() && report.rekeys.refused == 0, "seed {seed}: {report}");
         report.link_bits.payload_in_keys.unwrap()
     };
-    let mut wide_band = Tuning::USUAL;
-    wide_band.set("bulk_band_s", 15.0).unwrap();
-    let [usual, wide] = [&Tuning::USUAL, Box::leak(Box::new(wide_band))].map(|tuning| {
-        let runs = Vec::from_iter((8..16).map(|seed| std::thread::spawn(move || burnt(seed, tuning))));
-        runs.into_iter().map(|run| run.join().unwrap()).sum::<u64>()
-    });
-    println!("{usual} bits, against {wide}");
-    assert!(usual <= wide + wide / 1000, "{usual} bits, against {wide}");
+    // With the usual band and with a wide one.
+    let both = move |seed, has_fix: bool| {
+        [false, true].map(|is_wide| {
+            let tuning = Box::leak(Box::new(Tuning::USUAL));
+            if is_wide {
+                tuning.set("bulk_band_s", 15.0).unwrap();
+            }
+            if !has_fix {
+                tuning.set("leeway_s", 0.0).unwrap();
+            }
+            burnt(seed, tuning)
+        })
+    };
+    let is_within = |[usual, wide]: [u64; 2], part: u64| usual <= wide + wide / part;
+    let unfixed = std::thread::spawn(move || both(8, false));
+    let runs = Vec::from_iter((8..16).map(|seed| std::thread::spawn(move || both(seed, true))));
+    let (each, unfixed) =
+        (Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap())), unfixed.join().unwrap());
+    println!("{each:?}, and without the fix {unfixed:?}");
+    assert!(is_within(each[0], 200), "{:?}", each[0]);
+    assert!(!is_within(unfixed, 200), "it holds without the fix: {unfixed:?}");
+    assert!(is_within([0, 1].map(|band| each.iter().map(|it| it[band]).sum()), 1000), "{each:?}");
 }
