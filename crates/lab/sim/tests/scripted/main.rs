@@ -25,6 +25,7 @@ mod leases;
 mod leaving;
 mod lies;
 mod lists;
+mod many_read_keys;
 mod mid_call;
 mod minority;
 mod moves;
