@@ -8,8 +8,9 @@ A model ran these. A seed is its range times 2⁴⁰, plus an offset. "All" is t
 | `fe7a85ae`, before the commit order | 0, 5, 10, 11, 12 and 20: 100 of each | 1,400,000,000 | 600 | 0 |
 | `20d50e58` with it, and with K2141's and T2142's second fixes | The same seeds | | 600 | 0 |
 | `a11b3b03`, with W2144's fix | All: 220 of each | 1,500,000,000 | 3,300 | 1 |
+| `2df4f5ee`, with the search's mend for seed 1458 | All: 300 or 400 of each | 1,600,000,000 | 6,100 | 4 |
 
-That is 21,100 different seeds, and **not the 30,000 on one build** that the release needs.
+That is 27,200 different seeds, and **not the 30,000 on one build** that the release needs.
 
 | Seed | Shows | Cause | Now |
 |---|---|---|---|
@@ -19,7 +20,10 @@ That is 21,100 different seeds, and **not the 30,000 on one build** that the rel
 | 8797393024317 | A pair gets no keys | [S88](../bugs/S88.md) | Open |
 | 10996416278920, 10996416282882 | With slow disks, a pair is out for too long after every site loses a machine | In the first, with syncs of 50 ms, it is refused for `shortage` for over 0.8 s. Neither is traced. | Not run again |
 | 10996616278876, on the last build | A bulk pair within a site gets no keys, with syncs of 50 ms and some lines of 150 ms | Not traced | Fails, as at `9f06c6ed` |
+| 10996716277788 | Overlapping calls get their IDs out of order | [W2145](../bugs/W2145.md) | See its page |
+| 5499158138882, 40683530227714 | A read key stays stored | [K2146](../bugs/K2146.md) | Open |
+| 10996716280788 | A collected key stays stored | Not traced | Fails |
 
-**Seed 1458, which the tests pin, fails on the last build:** a collected key is still stored after its slave has moved on. On an earlier build that was traced to the search, which begins that minute before a restored key is back. It is not mended.
+Seed 1458, which the tests pin, failed since the search began its minute of moving on before a restored key was back. It now waits.
 
 The seeds that the tests pin found one more wrong answer on the way, [W2144](../bugs/W2144.md). None of the 1,200 fresh runs on those builds did, although they left out the three ranges where it showed.
