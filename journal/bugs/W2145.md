@@ -1,14 +1,16 @@
-# W2145: overlapping calls of one pair can be answered out of order as the recorder changes
+# W2145: overlapping calls of one pair could be answered out of order as the recorder changes
 
-**Known issue.** If a node with no standby loses its recorder while several of a pair's calls with an `Idempotency-Key` wait, a later call's higher ID can leave just before theirs. A master that waits for each reply is not affected.
+If a node with no standby loses its recorder while several of a pair's calls with an `Idempotency-Key` wait, a later call's higher ID can leave just before theirs. A master that waits for each reply is not affected.
 
 **Found by** the fault search, in seed 10996716277788, whose syncs take 60 ms. The seed passes at `9f06c6ed`, whose timing differs, so it is not known whether [the commit order](../decisions/commit-order.md) brought this.
 
 **How it showed.** Two calls took keys just as the recorder was cut off. A third came 16 ms later. It was answered at 23.588 s, and the two at 23.598 s, with lower IDs. All three were outstanding together.
 
-**Cause,** from the trace and by reading. A call with a token joins its pair's queue only if the node lacks a second member as it takes its keys. The first two had not, so the third was behind nothing. They then waited for a commit one later than the third's.
+**Cause,** from the trace and by reading. A call with a token joined its pair's queue only if the node lacked a second member as it took its keys. The first two had not, so the third was behind nothing. They then waited for a commit one later than the third's.
 
-**Fix to try.** Put a call in its pair's queue when it must tell its facts again, or put every call with a token there.
+**Fix.** Every call that rests on facts joins its pair's queue, since it may have to tell them again.
 
-**Test.** `overlapping_calls_would_get_rising_ids_across_a_change_of_recorder` in `crates/lab/sim/tests/search.rs` pins the seed, so a change of timing can hide it.
+**Cost.** Two map entries for each call with a token while it waits. That was not timed.
+
+**Test.** `overlapping_calls_get_rising_ids_across_a_change_of_recorder` in `crates/lab/sim/tests/search.rs` pins the seed, which fails without the fix. The fix may also move its timing, so that is weak evidence.
 A script did not show it in 120 runs of one pair, with syncs of 15 to 60 ms and the recorder cut off or paused. In the seed the recorder is also the destination, and has a second copy.

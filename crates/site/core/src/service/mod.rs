@@ -127,7 +127,7 @@ impl Service {
                     }
                     self.queues.join(
                         &order,
-                        order.awaits_bind || env.tenure.lacks_second() || request.slave_node == env.me(),
+                        order.awaits_bind || env.tenure.lacks_second() || request.rests_on_facts(env.me()),
                         stocks.common.ledger.pairs.exceeds_quota(env, request),
                     );
                     let unbound = std::mem::take(&mut order.awaits_bind).then(|| order.clone().into());

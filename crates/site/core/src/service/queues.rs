@@ -50,7 +50,7 @@ impl Queues {
         is_over || *arrived < since
     }
 
-    /// The order has just been filled. It `holds_up` its pair if it awaits a peer.
+    /// The order has just been filled. It `holds_up` its pair if it awaits a peer, or has facts that it may have to tell again.
     pub fn join(&mut self, Order { id, request, .. }: &Order, holds_up: bool, fills_quota: bool) {
         self.leave(*id);
         self.filling.extend(fills_quota.then_some(*id));
