@@ -101,6 +101,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2140](K2140.md): keepers that come together again give an ID to a second pair
 - [K2141](K2141.md): a moved slave's new home keeps a finished key that a silent holder knew of
 - [K2143](K2143.md): a retired gateway's IDs go to other pairs
+- [K2146](K2146.md) (**open**): after a lost disk, read keys beyond a stock's newest 2,048 stay stored until they expire
 
 ## Saved data is lost
 
@@ -618,6 +619,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2123](W2123.md): `explain` gives the wrong step for four faults
 - [W2124](W2124.md): `doctor --config` passes some machines that are short of CPU
 - [W2144](W2144.md): a pair that had always refused one path got marked keys after a move
+- [W2145](W2145.md): overlapping calls of one pair could be answered out of order as the recorder changes
+- [W2160](W2160.md): a command said that nothing was changed, after its revocation had gone ahead
+- [W2161](W2161.md): a void of all keys missed one whose call had met a full queue
 
 ## Replies that are lost
 
