@@ -4,9 +4,11 @@ Where each issue stands, on the way from 0.4.0 (`e6b9ed0f`) to 0.5.0.
 
 ## First
 
-1. **Takeovers at high load still miss rekeys** (68), and [a rekey costs more CPU than in 0.4.0](decisions/fewer-turns.md) (70).
-2. Trace the three [fresh seeds](measurements/fresh-seeds-after-0.4.0.md) that stall with slow disks, and the [gateway pairs that stayed refused](reviews/features-and-protocol-for-0.5.0.md#promises-under-load) in two starved runs.
-3. The last check of 75, the figures in `docs/performance.md`, and the version.
+1. [K2146](bugs/K2146.md), and two [fresh seeds](measurements/fresh-seeds-after-0.4.0.md) in which a collected key stays stored, untraced. Three more seeds stall with slow disks.
+2. [W2145](bugs/W2145.md)'s fix rests on one seed, and needs a scripted test.
+3. The [gateway pairs that stayed refused](reviews/features-and-protocol-for-0.5.0.md#promises-under-load) in two starved runs are not traced.
+4. **Takeovers at high load still miss rekeys** (68), and [a rekey costs more CPU than in 0.4.0](decisions/fewer-turns.md) (70).
+5. The last check of 75, the figures in `docs/performance.md`, and the version.
 
 ## 67: use no key twice, lose none, give no wrong answer
 
@@ -15,18 +17,18 @@ Each of the fifteen [narrower cases](reviews/changed-checks-after-0.4.0.md#close
 | Outcome | Cases |
 |---|---|
 | Fixed | A1960, K1361, K1744, L21, L673, W1263, W1681, K490's files, K1093's last keeper, L1490's crowding, and W1262 within a boot |
-| Found and fixed | L2000, L2001, K2140, K2141, K2143 and L936 at a start. L2125 and W2144 came with a fix of K1002's. |
+| Found and fixed | L2000, L2001, K2140, K2141, K2143, W2145 and L936 at a start. L2125, W2144, W2160 and W2161 came with changes since `9f06c6ed`. |
 | Under one of the nine limits, with a test | T781 (K726), the rest of L1490 and K1481 (L1200), `--force` (K677), and L1541's cut-off node (L782). The titles of K726 and L1200 are wider. |
 | **Two more limits than the nine** | [W1262](bugs/W1262.md) across a reboot, and [W2080](bugs/W2080.md) |
-| **Still open** | [K2120](bugs/K2120.md), the rest of K490 and K960. Five answers were weighed, and none was built. |
+| **Still open** | [K2120](bugs/K2120.md), the rest of K490 and K960. Five answers were weighed, and none was built. [K2146](bugs/K2146.md) is new, and has had no attempt. |
 | Not fixed, and with no line in the README | W1264's three miscounts, which `in_doubt` now bounds. L78's imported key, past the fault budget. S1020's wait. L1747's reserve. |
 
 | Done when | State |
 |---|---|
-| 1. Tests, and someone else has tried to break each change | Partly. [A tester](reviews/features-and-protocol-for-0.5.0.md) compared 96,000 keys under faults, with every feature on, and [another model read](reviews/commit-order-and-hub.md) the changes. Nobody else has tried that tester's own fixes, satellites, revocations that go ahead of an edition, or a peer that repeats IDs. |
+| 1. Tests, and someone else has tried to break each change | Partly. [A tester](reviews/features-and-protocol-for-0.5.0.md) compared 96,000 keys under faults, with every feature on, and [another model read](reviews/commit-order-and-hub.md) the changes. Nobody else has tried that tester's own fixes, satellites, revocations that go ahead of an edition, a peer that repeats IDs, or the fixes of W2145, W2160 and W2161. |
 | 2. Sending before a commit is ruled out by type | For messages and replies. [The outbox](decisions/outbox.md) lists what no type holds. |
 | 3. Only the nine limits are left | No: see above |
-| 4. The judges, and 30,000 fresh seeds | T780 is open. 21,100 [seeds](measurements/fresh-seeds-after-0.4.0.md) have run, **only 3,300 of them near this code**, where they showed no loss. |
+| 4. The judges, and 30,000 fresh seeds | T780 is open. 27,200 [seeds](measurements/fresh-seeds-after-0.4.0.md) have run, **only 9,400 of them near this code**. Six of those failed, one with a wrong answer and none with a loss. |
 | 5. The main job runs | `drill steady` misses nothing on 8 quiet cores |
 
 ## 68: takeovers and overload
@@ -35,7 +37,7 @@ None of the six points is met. The collapse after the first redesigns was [a loo
 
 | Point | [Last measured](measurements/takeovers-after-the-loop.md) |
 |---|---|
-| 1. The drill | 40 and 486 of 135,000 missed, and 20,297 on a starved host, where 54 calls hung |
+| 1. The drill | 1, 0 and 0 of 135,000 missed on a quiet machine with nothing beside it, and 0.4.0 missed none there. Beside other drills it was 40 and 486, and 20,297 on a starved host, where 54 calls hung. |
 | 2. 70% of the peak | Four faults cost 11,401 and 94,132 rekeys. The calls wait for commits and the partner, on mostly idle cores. Not traced. |
 | 3. A million keys | A kill costs 97 ms, a hand-over 295 ms and a restart 4.8 s, in [single runs](decisions/takeover-with-a-backlog.md) |
 | 4. Twice capacity | 75% to 85% of it is served. Up to 3.5% of calls are late, and critical ones are refused. Five times was not tried. |
@@ -79,7 +81,7 @@ Every target is missed.
 
 ## 72: the proxy and Java
 
-Built, and tried by someone else. S1980 is fixed. The proxy carries 1.5 times what stunnel does, against an aim of twice. libFuzzer has not run.
+Each point is shown, by [someone else](reviews/proxy.md). On 1,000 connections the proxy carries 1.3 to 1.6 times what stunnel does, so the aim of twice is missed. libFuzzer ran for three minutes a target, with no sanitizer.
 
 ## 73: HSMs and the storage key
 
@@ -87,7 +89,7 @@ Each point is [shown](reviews/features-and-protocol-for-0.5.0.md), with SoftHSM2
 
 ## 74: diagnosis
 
-Tried by someone else, who mended four wrong steps of `explain` and two wrong verdicts of `doctor`. The starved drills were not run again after that refit. A pod now comes back by itself, as tested against a real API server.
+Tried by someone else, who mended four wrong steps of `explain` and two wrong verdicts of `doctor`. **Point 2 is partly met:** `doctor` is [right on seven of nine loads](decisions/diagnosis.md). It passes a host that stalls for 250 ms every 5 s, which has no page or test, and fails one that stalls for 150 ms each second and misses nothing. A pod now comes back by itself, as tested against a real API server.
 
 ## 75: checks, manual and last build
 
@@ -98,4 +100,5 @@ Tried by someone else, who mended four wrong steps of `explain` and two wrong ve
 | 3. Lengths | The README and the changelog are within theirs. The manual is about 1,500 words over. Most of what left it moved beside the code or to the journal's "Finer rules". |
 | 4 to 8 | To do. `docs/performance.md` still has earlier releases' figures, and the version is still 0.4.0. |
 
-Two reviews list the checks that are looser: [the first](reviews/changed-checks-for-0.5.0.md), and [the second](reviews/commit-order-and-hub.md).
+The search now waits up to 90 s for restored keys before it judges their erasure, which is looser. P550's test has a limit of 0.5% for one network and 0.1% for eight, and must fail without its fix. A model that wrote neither read both.
+Two reviews list the other checks that are looser: [the first](reviews/changed-checks-for-0.5.0.md), and [the second](reviews/commit-order-and-hub.md).

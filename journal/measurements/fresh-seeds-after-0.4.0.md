@@ -8,7 +8,7 @@ A model ran these. A seed is its range times 2⁴⁰, plus an offset. "All" is t
 | `fe7a85ae`, before the commit order | 0, 5, 10, 11, 12 and 20: 100 of each | 1,400,000,000 | 600 | 0 |
 | `20d50e58` with it, and with K2141's and T2142's second fixes | The same seeds | | 600 | 0 |
 | `a11b3b03`, with W2144's fix | All: 220 of each | 1,500,000,000 | 3,300 | 1 |
-| `2df4f5ee`, with the search's mend for seed 1458 | All: 300 or 400 of each | 1,600,000,000 | 6,100 | 4 |
+| `2df4f5ee`, with the search's mend for seed 1458 | All: 400 or 500 of each | 1,600,000,000 | 6,100 | 5 |
 
 That is 27,200 different seeds, and **not the 30,000 on one build** that the release needs.
 
@@ -22,7 +22,7 @@ That is 27,200 different seeds, and **not the 30,000 on one build** that the rel
 | 10996616278876, on the last build | A bulk pair within a site gets no keys, with syncs of 50 ms and some lines of 150 ms | Not traced | Fails, as at `9f06c6ed` |
 | 10996716277788 | Overlapping calls get their IDs out of order | [W2145](../bugs/W2145.md) | See its page |
 | 5499158138882, 40683530227714 | A read key stays stored | [K2146](../bugs/K2146.md) | Open |
-| 10996716280788 | A collected key stays stored | Not traced | Fails |
+| 10996716280788, 9897204653026 | A collected key stays stored | Not traced | Fail |
 
 Seed 1458, which the tests pin, failed since the search began its minute of moving on before a restored key was back. It now waits.
 
