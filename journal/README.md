@@ -187,6 +187,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [fixes-after-0.4.0](measurements/fixes-after-0.4.0.md): three drills beside 0.4.0, mostly on starved hosts.
 - [first-redesigns-after-0.4.0](measurements/first-redesigns-after-0.4.0.md): slower than 0.4.0 in most cases, and worse at takeovers.
 - [takeovers-after-the-loop](measurements/takeovers-after-the-loop.md): the takeover drill and overloads, once that loop was broken.
+- [commit-order-beside-0.4.0](measurements/commit-order-beside-0.4.0.md): quicker with standbys and tokens, level at takeovers, and slower without them.
 - [fresh-seeds-after-0.4.0](measurements/fresh-seeds-after-0.4.0.md): which seeds ran on which build, and what failed.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.

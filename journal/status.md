@@ -7,7 +7,7 @@ Where each issue stands, on the way from 0.4.0 (`e6b9ed0f`) to 0.5.0.
 1. [K2146](bugs/K2146.md), and two [fresh seeds](measurements/fresh-seeds-after-0.4.0.md) in which a collected key stays stored, untraced. Three more seeds stall with slow disks.
 2. [W2145](bugs/W2145.md)'s fix rests on one seed, and needs a scripted test.
 3. The [gateway pairs that stayed refused](reviews/features-and-protocol-for-0.5.0.md#promises-under-load) in two starved runs are not traced.
-4. **Takeovers at high load still miss rekeys** (68), and [a rekey costs more CPU than in 0.4.0](decisions/fewer-turns.md) (70).
+4. **Takeovers at high load still miss rekeys** (68). [A rekey costs more CPU than in 0.4.0](decisions/fewer-turns.md) (70), and Tidewater missed some on 8 cores, untraced.
 5. The last check of 75, the figures in `docs/performance.md`, and the version.
 
 ## 67: use no key twice, lose none, give no wrong answer
@@ -29,7 +29,7 @@ Each of the fifteen [narrower cases](reviews/changed-checks-after-0.4.0.md#close
 | 2. Sending before a commit is ruled out by type | For messages and replies. [The outbox](decisions/outbox.md) lists what no type holds. |
 | 3. Only the nine limits are left | No: see above |
 | 4. The judges, and 30,000 fresh seeds | T780 is open. 27,200 [seeds](measurements/fresh-seeds-after-0.4.0.md) have run, **only 9,400 of them near this code**. Six of those failed, one with a wrong answer and none with a loss. |
-| 5. The main job runs | `drill steady` misses nothing on 8 quiet cores |
+| 5. The main job runs | **Not shown.** Over 90 s on 8 cores, beside three other cases, Tidewater [missed 195, 0 and 94](measurements/commit-order-beside-0.4.0.md) of 270,000, and 0.4.0 none in its one quiet run. That is not traced. With standbys and tokens it missed nothing on 16. |
 
 ## 68: takeovers and overload
 
@@ -59,7 +59,7 @@ None of the six points is met. The collapse after the first redesigns was [a loo
 
 ## 70: twice the rate
 
-Every target is missed.
+Every target is missed. [Beside one quiet run of 0.4.0](measurements/commit-order-beside-0.4.0.md), `four-cores` gives 0.86 to 0.96 of its rate, and 1.4 to 1.5 with standbys and tokens. Tidewater takes 13% to 16% more CPU, and one client gets 0.80 to 0.88 of its rate.
 
 - The recorder's sync (L1260) is why a rekey costs more than in 0.4.0. [Fewer turns](decisions/fewer-turns.md) won back 7%. The floor with that sync is computed at 1,290 µs a rekey in Tidewater, above the target's 1,070.
 - A hub's [engine does 30% less](decisions/engine-work.md). Eight cores serve about 29,000 rekeys a second, from about 21,000, in runs of 7 s. That is at most 2.1 times two cores. [Shards](decisions/shards.md) are not built.

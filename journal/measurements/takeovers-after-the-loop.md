@@ -1,6 +1,6 @@
 # Takeovers, overload and reconnecting, once the loop was broken
 
-**The takeover drill still misses rekeys on 12 cores.** It missed fewer than 0.4.0 in two quiet runs, and collapsed for some seconds in a third, which the host starved.
+**The takeover drill still misses rekeys on 12 cores.** Beside other drills it missed fewer than 0.4.0 in two quiet runs, and collapsed for some seconds in a third, which the host starved. [Alone on a machine](commit-order-beside-0.4.0.md), the two builds are level.
 At 70% of a site's peak rate, every takeover costs thousands of rekeys.
 
 ## Method
