@@ -73,3 +73,18 @@ The model that read those wrote these, so they need another's review:
 | `scenarios/thin_supply.rs` | **Looser** for its first network, at 0.5%, which it shows to fail without the fix. P550's 0.1% limit is now for the sum of eight. One network's figure ranged from -0.18% to 0.23% over three seeds, before this round too. |
 | `sim/src/search/trial.rs` | **Looser:** the minute of moving on begins once read keys are back after a lost disk, or 90 s later at most. Seed 1458 needs that. |
 | `processes/harness/`, `daemon/mod.rs`, `t782_refusals_waited_out.py` | Stricter ([T782](../bugs/T782.md)) |
+
+## The rest, up to `c78fcaa4`
+
+A model that wrote none of these read each file's whole difference from 0.4.0, or the commit that is named. It ran none of them for this.
+
+| File | Change | Judgement |
+|---|---|---|
+| `check/src/wire/stock.rs` | It knows each node's masks, and follows deposits and the owners that a destination is told | Stricter. A masked wrap had only to differ from its key, and must now unwrap to it. The unit test keeps each kind of wrong wrap, and adds three. |
+| `scripted/delivery/resending.rs` | L21's expected failure is deleted | Stricter. It only showed the bug. `delivery/blind.rs` and `processes/skip.rs` assert the fix. |
+| `interop/second_fetch.py` | A second fetch must be served, and one after a shown reading refused | The rule changed (L1490), so the old check had to go. The new one is stricter: it has no retry and no timing. It does not check the repeat's mark, which these clients hide. |
+| `gateway/src/book/tests.rs` | A changed checksum no longer drops a row. A changed or missing seal does. | As strict. The seal covers every column that the checksum did. The checksum counts only after a run of 0.4.0, and a new test has that. |
+| `sim/tests/search.rs` (`88b5a51c` to `872c1017`) | Five more seeds must pass | Stricter. W2145's seed is weak evidence, as its page says. |
+| `sim/tests/search.rs` (`13b503e6`) | Four seeds need not show their open bugs | As strict about any other failure. As before, any number of missed rekeys passes in P8's two seeds. |
+| `search/recovery.rs`, `trial.rs` (`5201a7e2`) | The minute of moving on waits up to 90 s for restored keys | **Looser,** for a traced cause, and bounded. It waits only while a node awaits a collected key, and judges as before once the 90 s are over. No check is left on how soon such keys come back within that time. |
+| `scenarios/thin_supply.rs` (`a1f56be7`) | P550's own network has a limit of 0.5%, and must exceed it without the fix | Stricter than the sum alone, which hid the bug. **Looser than the first script's 0.1%** for that network, so a return of under half of the 1.2% would pass. |
