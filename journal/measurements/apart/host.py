@@ -111,7 +111,7 @@ def take_part(scenario: Path, results: Path, scratch: Path, start: float, name: 
     host.own.mkdir(parents=True, exist_ok=again)
     if not again:
         scratch.mkdir(parents=True)
-        subprocess.run(["tar", "-C", scratch, "-xf", *([folder / "bundles.tar.xz", bundle] if bundle else [folder / "load.tar.gz"])], check=True)
+        subprocess.run(["tar", "-C", scratch, "-xf", folder / ("bundles.tar.xz" if bundle else "load.tar.gz")], check=True)
         subprocess.run(["sync", "-f", scratch], check=True)
     bare = Bare(folder, scratch, name, plan["peers"][name], start)
     host.reach(-head_start_s)

@@ -100,7 +100,8 @@ class Run:
     def of_stages(self) -> None:
         for call in "enc_keys", "dec_keys", "passed_on":
             calls = self.total[f'wait_seconds_count{{call="{call}"}}'] or len(self.warm)
-            print(f"{call}: {calls:.0f} calls, mean {1e3 * self.total[f'''wait_seconds_sum{{call="{call}"}}'''] / calls:.2f} ms in the node")
+            inside_s = self.total[f'wait_seconds_sum{{call="{call}"}}']
+            print(f"{call}: {calls:.0f} calls, mean {1e3 * inside_s / calls:.2f} ms in the node")
             for metric in [it for it in self.total if it.startswith(f'call_stage_seconds_sum{{call="{call}"')]:
                 count = metric.replace("_sum", "_count")
                 means = spread(1e3 * it[metric] / it[count] for it in self.grown.values() if it.get(count, 0) > 0)
