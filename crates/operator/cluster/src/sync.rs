@@ -76,18 +76,16 @@ impl Operator {
 
     /// Like [`sync`](Self::sync) for these machines alone. One that lacks only deltas is sent nothing else.
     pub(crate) async fn sync_machines(&self, machines: &[MachineId]) -> Result<Vec<Result<()>>> {
-        match self.send_deltas(machines).await? {
-            Some(outcomes) => Ok(outcomes),
-            None => Ok(self.update_machines(machines.iter().copied(), &Shared::read(&self.layout)?).await),
+        match self.layout.editions()?.in_force.is_some_and(|it| it.deltas_bytes() > 0) {
+            true => self.send_deltas(machines).await,
+            false => Ok(self.update_machines(machines.iter().copied(), &Shared::read(&self.layout)?).await),
         }
     }
 
-    /// The same without the directory's lock, or `None` unless its last edition is a delta. Any other may have been made
-    /// offline, and may remove a machine that has had no checks.
-    pub async fn send_deltas(&self, machines: &[MachineId]) -> Result<Option<Vec<Result<()>>>> {
-        let Some(last) = &self.layout.editions()?.in_force.filter(|it| it.deltas_bytes() > 0) else {
-            return Ok(None);
-        };
+    /// The same without the directory's lock. If its last edition is no delta, each machine is only asked whether it has
+    /// that, since it may have been made offline, and may remove a machine that has had no checks.
+    pub async fn send_deltas(&self, machines: &[MachineId]) -> Result<Vec<Result<()>>> {
+        let last = &self.layout.editions()?.in_force.context("the directory has no edition")?;
         let send = async |machine| {
             let mut send = async |request| self.call_machine(machine, &request).await;
             let is_in_force = deliver_deltas(&mut send, last).await?;
@@ -115,7 +113,7 @@ impl Operator {
                 }
             }
         }
-        Ok(Some(outcomes))
+        Ok(outcomes)
     }
 
     /// `awaited` are a machine's heads. Another command in this directory may be sending the edition of one.

@@ -96,7 +96,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
         })
     });
     let (mut errands, mut made, mut is_done) = (Errands::default(), None, true);
-    let mut has_moves = false;
+    let (mut has_moves, mut has_deltas) = (false, false);
     let make_all = async {
         loop {
             let mut batch = Vec::new();
@@ -115,7 +115,9 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
             is_done &= errands
                 .beside(&layout, async |turn| {
                     let names = turn.names();
-                    make_in(Some(turn), names, (batch, &waiting), dir, manner).await
+                    let outcome = make_in(Some(turn), names, (batch, &waiting), dir, manner).await;
+                    has_deltas |= turn.has_saved;
+                    outcome
                 })
                 .await?;
             waiting.on_made();
@@ -135,9 +137,7 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
         None => cause,
     });
     is_done &= waiting.end(outcome).await?;
-    if made.is_some()
-        && layout.editions().context(Begun)?.in_force.is_some_and(|last| last.deltas_bytes() > 0)
-    {
+    if has_deltas {
         is_done &= send_deltas(&layout).await?;
         is_done = is_done && (!has_moves || moves::see_tokens_follow(&layout, |_| true).await?);
     }

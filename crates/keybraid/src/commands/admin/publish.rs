@@ -277,11 +277,11 @@ pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey
     ))
 }
 
-/// The same, for a directory whose last edition is a delta.
+/// The same, after an edit that was made as a delta. A whole edition may have made it already, or have followed it.
 pub async fn send_deltas(layout: &Layout) -> Result<bool> {
     let operator = Operator::shared(layout).context(Begun)?;
     let sent = operator.send_deltas(&Vec::from_iter(operator.map.machines())).await.context(Begun)?;
-    Ok(sent.is_none_or(|outcomes| report_sent(operator.layout.root(), &outcomes)))
+    Ok(report_sent(operator.layout.root(), &sent))
 }
 
 /// Has a delta saved, and gives it to some machines, which pass it on. Returns how many have it.

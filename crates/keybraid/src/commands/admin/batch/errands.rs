@@ -26,9 +26,12 @@ pub struct Errands {
 }
 
 /// What one delta of a batch does about moves.
+#[derive(Default)]
 pub struct Turn {
     found: Found,
     left_open: Vec<OpenStay>,
+    /// It was made as a delta, of which most machines have yet to be told.
+    pub has_saved: bool,
 }
 
 impl Errands {
@@ -58,7 +61,7 @@ impl Errands {
         make: impl AsyncFnOnce(&mut Turn) -> Result<T>,
     ) -> Result<T> {
         let found: Vec<Found> = self.found.drain(..).collect::<Result<_>>()?;
-        let mut turn = Turn { found: found.into_iter().flatten().collect(), left_open: Vec::new() };
+        let mut turn = Turn { found: found.into_iter().flatten().collect(), ..Turn::default() };
         let made = self.until(make(&mut turn)).await?;
         let was_asked = |stay: &OpenStay| turn.found.iter().any(|(asked, _)| asked == stay);
         self.open.retain(|stay| !was_asked(stay));
@@ -97,7 +100,7 @@ impl Turn {
             deployment,
             self.found.iter().filter(|(stay, _)| open.contains(stay)).map(|it| (&it.0, &it.1)),
         )?;
-        self.left_open = deployment.open_stays();
+        (self.left_open, self.has_saved) = (deployment.open_stays(), true);
         deployment.save()
     }
 }
