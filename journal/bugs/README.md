@@ -622,6 +622,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2145](W2145.md): overlapping calls of one pair could be answered out of order as the recorder changes
 - [W2160](W2160.md): a command said that nothing was changed, after its revocation had gone ahead
 - [W2161](W2161.md): a void of all keys missed one whose call had met a full queue
+- [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
 
 ## Replies that are lost
 
