@@ -18,6 +18,7 @@ for group in "firsts", "seconds", "relays", "links", "loads":
     made.add_argument(group, type=lambda text: text.split(","), help="hosts, with commas between")
 made.add_argument("--source", type=Path, default=Path("tidewater/steady.toml"))
 made.add_argument("--load", type=float, default=1, help="multiplies the rekeys and the links' rates")
+made.add_argument("--crowd", type=int, default=1, help="shares each pair's rekeys among this many")
 made.add_argument("--hot", type=float, default=1, help="a tenth of the flows rekey this many times as often as the rest")
 made.add_argument("--duration-s", type=int, default=60)
 made.add_argument("--seed", type=int, default=1)

@@ -23,7 +23,7 @@ def write_toml(path: Path, **values: Any) -> None:
 
 def prepare(
     folder: Path, firsts: list[str], seconds: list[str], relays: list[str], links: list[str], loads: list[str],
-    source: Path, load: float, hot: float, duration_s: int, seed: int,
+    source: Path, load: float, crowd: int, hot: float, duration_s: int, seed: int,
 ) -> None:  # fmt: skip
     """Makes the folder that every host gets."""
     folder.mkdir(parents=True)
@@ -37,7 +37,8 @@ def prepare(
     weights = [hot if draws.random() < 0.1 else 1 for _ in traffic]
     mean = sum(weight * flow["pairs"] for weight, flow in zip(weights, traffic, strict=True)) / sum(flow["pairs"] for flow in traffic)
     for weight, flow in zip(weights, traffic, strict=True):
-        flow["rekey_hz"] = flow.get("rekey_hz", 1) * load * weight / mean
+        flow["rekey_hz"] = flow.get("rekey_hz", 1) * load * weight / mean / crowd
+        flow["pairs"] *= crowd
     for link in network["link"]:
         # The links were laid out for even traffic.
         link["kbps"] *= load * (1 if hot == 1 else 2)
