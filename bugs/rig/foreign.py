@@ -15,11 +15,12 @@ from http.server import BaseHTTPRequestHandler
 from socketserver import ThreadingTCPServer
 from typing import Any
 
+from bugs.case import Unstaged
 from bugs.rig.certificates import Cert
 from bugs.rig.client import NO_ANSWER, Key, Reply
 from bugs.rig.net import BASE_PORT, Net
 from bugs.rig.shapes import Shape
-from bugs.rig.tools import must, wait_for
+from bugs.rig.tools import must, wait_for, within
 
 PORT = 9020
 Body = dict[str, Any]
@@ -93,7 +94,8 @@ class KeyManager:
         return said(self.call("ext_keys", at, keys=values, initiator_sae_id=master, target_sae_ids=[slave]))
 
     def relay(self, keys: list[Key]) -> list[Key]:
-        wait_for("`relayed`", lambda: self.send(keys) == "relayed", 30)
+        if not within(30, lambda: self.send(keys) == "relayed"):
+            raise Unstaged(f"waited 30 s for `relayed`, and then got {self.send(keys)}")
         return keys
 
     def listen(self) -> None:
