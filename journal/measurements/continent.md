@@ -54,6 +54,11 @@ edition in ten minutes, so [P195](../bugs/P195.md) was not met. Both builds had 
 - **Most of a revocation's time is the operator's:** it waits for the batch before it, and then for two round trips. Spreading takes about 0.2 s.
 - The mean process used 0.045 cores, and held 94 MB at the end.
 
+## Again, before 0.5.0
+
+**The question.** Since that run, takeovers and the order of commits have been redesigned, and Tidewater's takeovers miss almost nothing on one quiet machine. Do the same sixty hosts still miss 0.70% of local rekeys?
+The network still does not fit on one machine.
+
 ## What went wrong
 
 - The trial was sized from 64 processes on four cores, which took 0.05 cores each. That held, but left out the tunnel, the generators and stolen time. Doubling the cores did not lower the stolen share.

@@ -85,11 +85,14 @@ class Run:
         missed = [it for it in self.rekeys if it.outcome != "served"]
         print("Missed, by second:", Counter(int(it.due_s) for it in missed).most_common(12))
         print("Missed, by site:", Counter(end for it in missed for end in it.ends).most_common(8))
-        loads, causes = [json.loads(path.read_text() or "{}").get("generator") for path in self.results.glob("*/load.json")], Counter[str]()
-        for load in filter(None, loads):
+        reports = [json.loads(path.read_text()) for path in self.results.glob("*/load.json")]
+        found, single = sum((Counter(it["violation_counts"]) for it in reports), Counter[str]()), sum(it["rekeys"]["single_path"] for it in reports)
+        print(f"The generators' own violations: {dict(found)}. Keys marked as over one path: {single}")
+        loads, causes = [it["generator"] for it in reports], Counter[str]()
+        for load in loads:
             causes.update({cause: it["rekeys"] for cause, it in load["causes"].items()})
-        print("Generators' lag:", *(f"{key} {spread(it[key] for it in loads if it)};" for key in ("lag_p50_ms", "lag_p999_ms")), causes.most_common(8))
-        print("Calls over 200 ms:", sum(it["calls"]["slow"] for it in loads if it), "Longest:", max(it["calls"]["longest_ms"] for it in loads if it))
+        print("Generators' lag:", *(f"{key} {spread(it[key] for it in loads)};" for key in ("lag_p50_ms", "lag_p999_ms")), causes.most_common(8))
+        print("Calls over 200 ms:", sum(it["calls"]["slow"] for it in loads), "Longest:", max(it["calls"]["longest_ms"] for it in loads))
 
     def of_bare(self) -> None:
         for kind in "sync", "echo", "exchange":

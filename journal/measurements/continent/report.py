@@ -33,29 +33,33 @@ def report(folder: Path, results: Path) -> None:
     told = [line for path in results.glob("*/drill.txt") for line in path.open()]
     print("Kills:", sum(" killed " in line for line in told))
     print(*(line for line in told if " killed " not in line and " restarted " not in line), sep="", end="")
-    of_misses(folder, results, of_machines(results, Plan.read(folder).seconds))
+    of_misses(folder, results, *of_machines(results, Plan.read(folder).seconds))
     if (results / "changes.json").exists():
         of_revocations(results)
 
 
-def of_machines(results: Path, seconds: int) -> dict[int, list[str]]:
-    """Returns the stalls of each second."""
-    stalls, busy, stolen = dict[int, list[str]](), [], []
+def of_machines(results: Path, seconds: int) -> tuple[dict[int, list[str]], dict[str, float]]:
+    """Returns the stalls of each second, and the share of CPU that was stolen from each host."""
+    stalls, busy, stolen = dict[int, list[str]](), [], dict[str, float]()
     for path in results.glob("*/machine.json"):
         probes = json.loads(path.read_text())
         first, *_, last = (counts for second, counts in probes.pop("cpu").items() if 0 <= int(second) < seconds)
         ticks = [after - before for before, after in zip(first, last, strict=True)]
         busy.append(1 - sum(ticks[3:5]) / sum(ticks))
-        stolen.append(ticks[7] / sum(ticks))
+        stolen[path.parent.name] = ticks[7] / sum(ticks)
         for kind, longest in probes.items():
             for second, ms in longest.items():
                 if ms >= STALL_MS and 0 <= int(second) < seconds:
                     stalls.setdefault(int(second), []).append(f"{path.parent.name} {kind} {ms} ms")
-    print(f"Share of a host's CPU in use: {spread(busy)}. Stolen: {spread(stolen)}. Seconds with a stall: {len(stalls)}")
-    return stalls
+    print(f"Share of a host's CPU in use: {spread(busy)}. Stolen: {spread(stolen.values())}. Seconds with a stall: {len(stalls)}")
+    return stalls, stolen
 
 
-def of_misses(folder: Path, results: Path, stalls: dict[int, list[str]]) -> None:
+def of_misses(folder: Path, results: Path, stalls: dict[int, list[str]], stolen: dict[str, float]) -> None:
+    most_stolen, by_stolen = dict[str, float](), Counter[tuple[str, bool]]()
+    for host, _, bundle in (line.split("\t") for line in (folder / "net/bundles.tsv").read_text().splitlines()):
+        node = Path(bundle).name.removesuffix(".standby")
+        most_stolen[node] = max(most_stolen.get(node, 0), stolen.get(host, 0))
     places = {it["name"]: it["at_km"] for it in tomllib.loads((folder / "network.toml").read_text())["node"]}
     killed = {int(it["at_s"]): it["node"] for it in tomllib.loads((folder / "scenario.toml").read_text())["fault"]}
     asked, missed = Counter[str](), dict[tuple[str, int], list[dict[str, str]]]()
@@ -63,9 +67,13 @@ def of_misses(folder: Path, results: Path, stalls: dict[int, list[str]]) -> None
         for row in csv.DictReader(path.open()):
             kind = "far" if math.dist(places[row["from"]], places[row["to"]]) >= FAR_KM else "local"
             asked[f"{kind} {row['outcome']}"] += 1
+            if kind == "local":
+                most = max(most_stolen[row["from"]], most_stolen[row["to"]], stolen[path.parent.name])
+                by_stolen["under 10%" if most < 0.1 else "10% to 20%" if most < 0.2 else "more", row["outcome"] == "served"] += 1
             if row["outcome"] != "served":
                 missed.setdefault((kind, int(float(row["due_s"]))), []).append(row)
     print(sorted(asked.items()))
+    print("Local rekeys, by the most CPU stolen from their five machines, and by whether they were served:", sorted(by_stolen.items()))
     for kind in "local", "far":
         worst = sorted(((second, rows) for (of, second), rows in missed.items() if of == kind), key=lambda it: -len(it[1]))
         print(f"{len(worst)} seconds had {kind} misses, and {sum(len(rows) for second, rows in worst if second in stalls)} misses fell in a stall's.")
