@@ -1,4 +1,7 @@
-"""Prints each JSON report of `drill`, `bench --reports` or `simulate` as one line."""
+"""Prints each JSON report of `drill`, `bench --reports` or `simulate` as one line.
+
+Waits are the median, p99, p99.9 and the longest. Cores are those of all nodes, and of the busiest.
+"""
 
 import json
 import sys
@@ -11,15 +14,18 @@ def line(report: dict[str, Any]) -> str:
     parts = [
         f"{rekeys['served'] / report['duration_s']:.0f}/s",
         f"miss {rekeys['missed']}/{rekeys['asked']}",
-        f"ms {wait['p50']:.1f},{wait['p999']:.1f},{wait['max']:.0f}",
+        f"ms {wait['p50']:.2f},{wait['p99']:.1f},{wait['p999']:.1f},{wait['max']:.0f}",
     ]
     if warm := report.get("kinds", {}).get("near_warm"):
         parts.append(f"warm {warm['wait_ms']['p999']:.1f}")
-    parts += [f"{name} {rekeys[name]}" for name in ("refused", "failed", "shed", "excused") if rekeys[name]]
+    parts += [f"{name} {rekeys[name]}" for name in ("refused", "failed", "shed", "excused") if rekeys.get(name)]
     if used := report.get("resources"):
-        parts.append(f"cores {used['nodes']['cores']:.2f} sync {used['sync_ms']['median']:.1f}")
+        parts.append(f"cores {used['nodes']['cores']:.2f},{used['node_cores']['max']:.2f}")
+        if syncs := used.get("sync_ms"):
+            parts.append(f"sync {syncs['median']:.1f}")
         parts.append(f"MB {used['node_memory_mb']['median']:.0f}")
-    if report["takeovers"]:
+    parts.append(f"lag {report['generator']['lag_max_ms']:.0f}")
+    if report.get("takeovers"):
         parts.append(f"takeovers {len(report['takeovers'])}")
     if over := report.get("overload"):
         calls = report["generator"]["calls"]
