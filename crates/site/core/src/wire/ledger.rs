@@ -37,7 +37,7 @@ pub enum LedgerMessage {
     /// Whose these waiting keys are, so that a revocation erases them although their source is gone.
     /// It also answers `Whose`.
     Owners(Vec<KeyClaim>),
-    /// The source holds these read keys, and has lost their owners.
+    /// The sender has entered these read keys, and lacks their owners.
     Whose(Vec<KeyId>),
     /// Comes before the first `Newer`. The sender has never had keys for these either.
     Skipped(Vec<Range<u64>>),

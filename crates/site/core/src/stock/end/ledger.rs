@@ -49,7 +49,7 @@ impl End {
             (Owners(keys), Some(_)) => {
                 keys.into_iter().for_each(|key| common.ledger.on_owner_returned(env, shared.id, key))
             }
-            (Whose(ids), None) => ids
+            (Whose(ids), _) => ids
                 .into_iter()
                 .take(CLAIMS_PER_MESSAGE)
                 .for_each(|id| _ = common.ledger.accounts.tell_owner_again(shared.id, id)),
@@ -58,8 +58,8 @@ impl End {
                     comparison.on_skipped(env, &mut common.ledger, shared, &ranges);
                 }
             }
-            // These are for the other end.
-            (Dropped(_), None) | (Whose(_), Some(_)) => {}
+            // That is for the other end.
+            (Dropped(_), None) => {}
         }
     }
 }

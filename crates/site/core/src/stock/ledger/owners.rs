@@ -1,7 +1,8 @@
 //! Tells a destination whose its waiting keys are, so that a revocation erases them even if the source has forgotten.
 //! It must also know whose its [read](super::read) keys are, to see the slave move on.
 //!
-//! So must a source, to name them to a [moved](super::strays) slave's home. One that has lost that asks the destination.
+//! So must a source, to name them to a [moved](super::strays) slave's home. Either end that has a read key and lacks that
+//! keeps asking the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -20,7 +21,7 @@ const MAX_NAME_BYTES: usize = 1024;
 const ASKED_EVERY: Micros = 5 * SECOND;
 const ASKED_AT_ONCE: usize = 2048;
 
-/// A source's read keys that had no owner when they were last looked at.
+/// The read keys that had no owner when they were last looked at.
 #[derive(Default)]
 pub(super) struct Unowned {
     keys: BTreeSet<Place>,
@@ -45,7 +46,7 @@ impl Accounts {
         }
     }
 
-    /// The destination does not know whose the key is. Returns whether it is to be told.
+    /// The other end does not know whose the key is. Returns whether it is to be told.
     pub fn tell_owner_again(&mut self, stock: StockId, untagged: KeyId) -> bool {
         let is_known = self.get(stock, untagged).is_some_and(|HeldKey { stored, .. }| {
             (!stored.stage.is_handed_over() || stored.stage.is_read()) && stored.issued.is_some()
@@ -100,7 +101,7 @@ impl Ledger {
         if held.stored.is_revoked(env) {
             account.first_expiry = 0;
         }
-        match held.has_own_record {
+        match held.has_own_record || held.stored.stage.is_read() {
             true => self.unstored.push((stock, id.untagged())),
             false => self.storage.touch((stock, id.untagged())),
         }
@@ -118,14 +119,14 @@ impl Ledger {
 
     pub(super) fn note_if_unowned(&mut self, env: &Env, place @ (stock, untagged): Place) {
         let is_unowned = |held: &HeldKey| held.stored.issued.is_none() && held.stored.stage.is_read();
-        if stock.peer_of(env.me()) == Some(stock.destination)
+        if stock.peer_of(env.me()).is_some()
             && self.get(stock, untagged).is_some_and(|held| is_unowned(held) && !held.is_pad)
         {
             self.unowned.keys.insert(place);
         }
     }
 
-    /// The keys to ask each destination about now. Only one that is whole has the tag key that checks the answer.
+    /// The keys to ask each stock's other end about now. A source checks the answer, and only a whole key has the tag key for that.
     pub fn take_unowned(&mut self, env: &Env) -> BTreeMap<StockId, Vec<KeyId>> {
         let (mut asked, Unowned { keys, asked_to, next_round }) =
             (BTreeMap::<_, Vec<_>>::new(), &mut self.unowned);
@@ -137,21 +138,21 @@ impl Ledger {
         *asked_to = next.last().copied().filter(|_| next.len() == ASKED_AT_ONCE);
         *next_round = if next.is_empty() { 0 } else { env.now + ASKED_EVERY };
         for place @ (stock, untagged) in next {
+            let is_source = stock.source == env.me();
+            let peer = if is_source { stock.destination } else { stock.source };
             match self
                 .get(stock, untagged)
-                .map(|held| (held.stored.issued.is_some(), held.stored.key.is_some()))
+                .map(|held| (held.stored.issued.is_some(), held.stored.key.is_some() || !is_source))
             {
-                Some((false, true))
-                    if env.config.topology.allows(AFTER_0_4) && !env.is_retired(stock.destination) =>
-                {
+                Some((false, true)) if env.config.topology.allows(AFTER_0_4) && !env.is_retired(peer) => {
                     asked.entry(stock).or_default().push(untagged)
                 }
                 Some((false, _)) => {}
-                Some((true, _)) => {
+                Some((true, _)) if is_source => {
                     self.unowned.keys.remove(&place);
                     self.strays.on_owner_known(env);
                 }
-                None => _ = self.unowned.keys.remove(&place),
+                Some((true, _)) | None => _ = self.unowned.keys.remove(&place),
             }
         }
         asked

@@ -22,7 +22,7 @@ const REPORT_DELAY: Micros = 1400 * MILLISECOND;
 const REPORT_BATCH: usize = 256;
 const ASK_SPACING: Micros = 30 * MILLISECOND;
 const IDS_PER_REPORT: usize = 512;
-/// A destination that has lost keys is told whose the newest so many are.
+/// A destination that has lost keys is told whose the newest so many are. It asks about the rest that were read.
 const OWNERS_TOLD_AGAIN: usize = 2048;
 /// A destination that takes longer over a recount is not waited for.
 const RECOUNT_WITHIN: Micros = 100 * MILLISECOND;
