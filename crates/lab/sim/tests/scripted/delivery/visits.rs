@@ -393,3 +393,18 @@ fn a_key_that_was_read_just_before_a_move_does_not_come_again() {
     move_slave(&mut net, &mut Mover::default(), &mut pair, R1);
     (0..5).for_each(|_| assert!(net.collect(&pair, &keys).is_err()));
 }
+
+/// W2210. The source has never compared the stock with the slave's second home, so it cannot say that no key is there.
+#[test]
+fn a_source_fetches_no_key_that_its_slave_has_just_read_there() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    [R1, A].into_iter().for_each(|home| move_slave(&mut net, &mut mover, &mut pair, home));
+    net.begin(Fault::Pause(R1));
+    net.wait(2 * SECOND);
+    net.collect_within(SECOND, &pair, &keys);
+    let again = net.collect_with(&pair, &keys, Delivery::Whole).unwrap();
+    assert_eq!(again.err(), Some(Denied::NotFound));
+    net.wait(15 * SECOND);
+    assert!(EVERY_NODE.iter().all(|node| !net.disk_holds(*node, keys.keys[0].1.expose())));
+}

@@ -5,9 +5,9 @@ use crate::env::Env;
 use crate::stock::context::Context;
 use crate::stock::deeds::fetches::Salvaged;
 use crate::stock::forwarding;
-use crate::stock::ledger::ForHome;
+use crate::stock::ledger::{ForHome, Presence};
 use crate::stock::sync::restoring;
-use crate::wire::{ForwardingMessage, Heirloom, Sighting};
+use crate::wire::{ForwardingMessage, Heirloom, Sighting, StockId};
 
 impl End {
     pub(super) fn on_forwarding_message(&mut self, cx: &mut Context, message: ForwardingMessage) {
@@ -15,6 +15,16 @@ impl End {
         let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
         match (message, &mut self.source) {
             (Sighted(claim, seen, at), None) => {
+                let held_in =
+                    StockId::holding(claim.id, shared.id.source).filter(|_| at == Some(shared.id.source));
+                // A destination hears late that its source has finished a key. Only now does this node know where to look.
+                let is_finished = held_in.is_some_and(|stock| {
+                    stock.source == env.me()
+                        && seen.is_coming()
+                        && common.ledger.presence(env, &common.serials, (stock, claim.id.untagged()))
+                            == Presence::Finished
+                });
+                let seen = if is_finished { Sighting::Finished } else { seen };
                 common.seeker.on_sighting(env, shared.id.source, claim, (seen, at))
             }
             (Seek(claim, stays, allows_one_path), Some(_)) => {
