@@ -12,5 +12,13 @@ If a node with no standby loses its recorder while several of a pair's calls wit
 
 **Cost.** Two map entries for each call with a token while it waits. That was not timed.
 
-**Test.** `overlapping_calls_get_rising_ids_across_a_change_of_recorder` in `crates/lab/sim/tests/search.rs` pins the seed, which fails without the fix. The fix may also move its timing, so that is weak evidence.
-A script did not show it in 120 runs of one pair, with syncs of 15 to 60 ms and the recorder cut off or paused. In the seed the recorder is also the destination, and has a second copy.
+**Tests.** `overlapping_calls_with_tokens_get_rising_ids_across_a_change_of_recorder` in `crates/lab/sim/tests/scripted/recorders.rs` makes a call every 16 ms from when the recorder is cut off. It must also fail with the planted bug `PassTokens`, which takes the fix out.
+`overlapping_calls_get_rising_ids_across_a_change_of_recorder` in `crates/lab/sim/tests/search.rs` pins the seed.
+
+A sweep tried four gaps between calls, from 7 to 33 ms, and six moments for the cut. An earlier script had shown nothing in 120 runs.
+
+| Syncs | Runs out of order without the fix | With it |
+|---|---|---|
+| 1, 15 and 60 ms | 0 of 72 | 0 |
+| 25 ms | 11 of 24 | 0 |
+| 40 ms | 16 of 24 | 0 |

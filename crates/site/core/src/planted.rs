@@ -101,6 +101,8 @@ pub enum Bug {
     TellOwnersEarly,
     /// Order a waiting retry's pads again at each packet.
     OrderAtEachPacket,
+    /// Let a later call pass one with a token that took its keys while the recorder seemed sound.
+    PassTokens,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -1,7 +1,7 @@
 //! Pairs within a site whose keepers and recorder are all 150 ms away, so that a first try seldom has the time.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{Grade, MILLISECOND, Micros, Priority, RequestId, SECOND};
+use keybraid_core::{Grade, Limits, MILLISECOND, Micros, Priority, RequestId, SECOND};
 use keybraid_model::{Conditions, Place};
 use keybraid_sim::world::Fault;
 
@@ -58,4 +58,22 @@ fn a_shielded_pair_that_asks_for_too_much_would_still_get_what_the_links_make() 
     assert!(controls.iter().all(|served| *served >= 30), "{controls:?}");
     let starved = served(150.0, 60);
     open_bug("S88", "were served", || assert!(starved >= 30, "only {starved} were served"));
+}
+
+/// S2212. Only the keepers are far, and no call has the time for their syncs. One try may have to fetch the pads first.
+#[test]
+fn a_next_try_with_no_token_is_served_if_the_recorder_is_near() {
+    let mut net =
+        Net::warm_with(&[(A, R1), (R1, R3), (R3, R4), (R4, B), (B, R2), (R2, A)], Limits::default());
+    let line = Conditions { round_trip_ms: 150.0, ..Conditions::default() };
+    net.begin(Fault::Line(line.at(Place::Sites(vec![R1, R2]))));
+    net.world().sync_time = 50 * MILLISECOND;
+    net.wait(20 * SECOND);
+    let (pair, mut served) = (Pair::new(1, A, A), Vec::new());
+    for _ in 0..60 {
+        net.wait(300 * MILLISECOND);
+        served.push(net.ask(&pair).map(|keys| net.collect(&pair, &keys).unwrap()).is_ok());
+    }
+    assert!(net.recorder(A).is_some_and(|it| ![R1, R2].contains(&it)), "the test stages nothing");
+    assert!(served[20..].windows(3).all(|tries| tries.contains(&true)), "{served:?}");
 }

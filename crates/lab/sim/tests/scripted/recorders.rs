@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keybraid_core::view::register::Verb;
 use keybraid_core::wire::{CheckMessage, MachineMessage, Message, Packet, RecorderMessage};
-use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, Refusal, SECOND, Side};
+use keybraid_core::{AlarmKind, AlarmSubject, KeyId, MILLISECOND, Micros, NodeId, Refusal, SECOND, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 
@@ -448,5 +448,46 @@ fn an_operators_word_outlasts_a_view_that_was_half_chosen() {
         net.within(5 * SECOND, |net| net.status(A).machine.awaited_recorder.is_some());
         net.world().take_over(A.into());
         retry(&mut net, &Pair::new(1, A, A));
+    }
+}
+
+/// Calls with new tokens come every 16 ms from when the recorder is cut off. Returns the IDs in the order that they left.
+fn ids_across_a_change(sync_time: Micros, delay: Micros) -> Vec<KeyId> {
+    let (mut net, recorder) = recorded();
+    net.world().sync_time = sync_time;
+    for number in 200..230 {
+        net.begin_asking(&with_token(number));
+        net.wait(60 * MILLISECOND);
+    }
+    net.wait(SECOND + delay);
+    net.answers.clear();
+    net.begin(Fault::Cut(recorder, Cut::Everyone));
+    let mut ids = Vec::new();
+    for number in 0..37 {
+        net.begin_asking(&with_token(number));
+        let until = net.now() + 16 * MILLISECOND;
+        while net.step(until) {
+            let served = std::mem::take(&mut net.answers).into_values().flatten().flatten();
+            ids.extend(served.map(|it| it.keys[0].0));
+        }
+    }
+    assert_ne!(net.recorder(A), Some(recorder));
+    ids
+}
+
+/// W2145.
+#[test]
+fn overlapping_calls_with_tokens_get_rising_ids_across_a_change_of_recorder() {
+    let runs_out_of_order = || {
+        let runs = [25, 40].into_iter().flat_map(|sync_ms| (0..6).map(move |step| (sync_ms, 9 * step)));
+        let ids = runs
+            .map(|(sync_ms, delay_ms)| ids_across_a_change(sync_ms * MILLISECOND, delay_ms * MILLISECOND));
+        ids.inspect(|ids| assert!(ids.len() >= 30)).filter(|ids| !ids.is_sorted()).count()
+    };
+    assert_eq!(runs_out_of_order(), 0);
+    #[cfg(debug_assertions)]
+    {
+        keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::PassTokens));
+        assert!(runs_out_of_order() > 0, "the test stages nothing");
     }
 }

@@ -25,6 +25,7 @@ use table::Table;
 
 use crate::env::{Env, REQUEST_DEADLINE};
 use crate::journal::Pending;
+use crate::planted::{self, Bug};
 use crate::stock::{Order, StockEvent, Stocks};
 use crate::waiting::{News, Wait};
 use crate::{
@@ -125,13 +126,15 @@ impl Service {
                     if env.tenure.has_standby() && request.slave_node == env.me() {
                         self.covered.push_back((served.hold(()), order.clone(), ids.clone()));
                     }
+                    let may_tell_again = request.rests_on_facts(env.me())
+                        && !(planted::has(Bug::PassTokens) && request.slave_node != env.me());
                     self.queues.join(
                         &order,
-                        order.awaits_bind || env.tenure.lacks_second() || request.rests_on_facts(env.me()),
+                        order.awaits_bind || env.tenure.lacks_second() || may_tell_again,
                         stocks.common.ledger.pairs.exceeds_quota(env, request),
                     );
                     let unbound = std::mem::take(&mut order.awaits_bind).then(|| order.clone().into());
-                    let watched = self.overdue.watch(env, &order);
+                    let watched = self.overdue.watch(env, stocks, &order, &ids);
                     let reply =
                         Reply { ids, served, to: Caller::Master(Backing::of(env, order)), unbound, watched };
                     self.look(env, stocks, Call::new(id, deadline, Stage::Reply(reply)));

@@ -1,4 +1,4 @@
-//! Keeps the work of a master's call for his next try, where a far recorder cannot sync within one call.
+//! Keeps the work of a master's call for his next try, where a far recorder or far keepers cannot sync within one call.
 //!
 //! No reply leaves before that sync, and each new call would need a new one. So the call is refused in time, and its keys
 //! wait. The pair's next like call then needs only a confirmation.
@@ -43,8 +43,13 @@ fn is_like(a: &IssueRequest, b: &IssueRequest) -> bool {
 
 impl Overdue {
     /// The order has just been filled. Returns it if its reply may have to be kept.
-    pub fn watch(&mut self, env: &Env, order: &Order) -> Option<Box<Order>> {
-        env.journal.copies.is_far.then(|| {
+    pub fn watch(&mut self, env: &Env, stocks: &Stocks, order: &Order, ids: &[KeyId]) -> Option<Box<Order>> {
+        // A token keeps its keys, and with them their deposits.
+        let may_outlast_call = env.journal.copies.is_far
+            || order.request.retry.is_none()
+                && order.request.slave_node == env.me()
+                && stocks.awaits_far_keeper(env, ids[0].untagged());
+        may_outlast_call.then(|| {
             self.0.entry(names(&order.request)).or_default().until = env.now + KEPT_FOR;
             order.clone().into()
         })

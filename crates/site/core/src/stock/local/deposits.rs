@@ -21,6 +21,8 @@ const COST_OF_DEPOSIT: usize = 32;
 const BYTES_PER_STEP: usize = 8 << 10;
 /// A rekey must bear several losses.
 const ASK_AGAIN_AFTER: Micros = 20 * MILLISECOND;
+/// From this round trip on, as for a recorder, a sound disk's sync can come too late for a call.
+const FAR_KEEPER: Micros = 75 * MILLISECOND;
 
 /// A source's side, with one keeper. Deposits are numbered from 1 in each run.
 #[derive(Default)]
@@ -156,6 +158,15 @@ impl Depositor {
 }
 
 impl Stocks {
+    /// Whether a reply with this key needs a deposit, and each of its keepers is far.
+    pub fn awaits_far_keeper(&self, env: &Env, untagged: KeyId) -> bool {
+        let own = StockId::holding(untagged, env.me()).filter(|_| Ledger::needs_wraps(env));
+        let pads = own.map_or_else(Vec::new, |own| self.common.ledger.pads_of((own, untagged)));
+        let round_trips =
+            pads.iter().filter_map(|(stock, _)| Some(self.table.get(*stock)?.shared.round_trip()));
+        round_trips.min() >= Some(FAR_KEEPER)
+    }
+
     /// Whether each of these keys that needs a deposit has one. Any that are lacking are made.
     pub fn are_deposited(&mut self, env: &mut Env, ids: &[KeyId]) -> bool {
         let mut is_each = true;
