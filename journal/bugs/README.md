@@ -101,7 +101,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2140](K2140.md): keepers that come together again give an ID to a second pair
 - [K2141](K2141.md): a moved slave's new home keeps a finished key that a silent holder knew of
 - [K2143](K2143.md): a retired gateway's IDs go to other pairs
-- [K2146](K2146.md) (**open**): after a lost disk, read keys beyond a stock's newest 2,048 stay stored until they expire
+- [K2146](K2146.md): after a lost disk, read keys beyond a stock's newest 2,048 stayed stored until they expired
 
 ## Saved data is lost
 
@@ -622,6 +622,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2145](W2145.md): overlapping calls of one pair could be answered out of order as the recorder changes
 - [W2160](W2160.md): a command said that nothing was changed, after its revocation had gone ahead
 - [W2161](W2161.md): a void of all keys missed one whose call had met a full queue
+- [W2210](W2210.md): a slave that had moved to its key's source could get the key again after reading it
 - [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
 
 ## Replies that are lost
@@ -827,6 +828,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1820](S1820.md): after an evacuation with a backlog, a site's machines took over from each other without end
 - [S1980](S1980.md): one peer can take all of a proxy's connections
 - [S2121](S2121.md): a node that stops during a call to its token crashes
+- [S2212](S2212.md): a pair within a site got no keys if its keepers were far and slow, and its recorder was near
 
 ## Not served in 200 ms, or not refused at once
 
@@ -974,3 +976,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T1355](T1355.md): the search holds a site to a raise of the lifetime that it never ran with
 - [T1494](T1494.md): on a busy host, a drill's proxy runs out of open files
 - [T2142](T2142.md): the judge took a destination for a holder of the master's token
+- [T2211](T2211.md): the search allowed nothing for a takeover in its minute of moving on

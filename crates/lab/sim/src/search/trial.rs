@@ -30,6 +30,12 @@ const STORM_PACKETS_PER_NODE: usize = 20_000;
 const REPEATING_DEVICES_EVERY: u64 = 5;
 /// One seed in this many runs on until its slaves have moved on, which takes a minute.
 const MOVING_ON_EVERY: u64 = 16;
+/// A slave that is moving on reads this often. Its keys are judged after so many rounds, and strays after the second number.
+const ROUND: Micros = 10 * SECOND;
+const MOVING_ON_ROUNDS: [u32; 2] = [6, 9];
+/// A new run may not count the pause that it starts in, and has its reading rounded down. No more takeovers are allowed for.
+const ROUNDS_LOST_BY_START: u32 = 2;
+const MOST_STARTS: u32 = 2;
 /// What a node adds to a key's lifetime if it does not know when the key was issued.
 const UNISSUED_LIFETIME: Micros = 600 * SECOND;
 
@@ -79,6 +85,7 @@ impl Trial {
             nodes,
             must_keep_keys: self.must_keep_keys,
             successions: Successions::default(),
+            starts: 0,
         };
 
         self.guarded.iter().for_each(|guarded| run.clients.moving.guard(&mut run.lab.world, guarded));
@@ -116,6 +123,8 @@ struct Run {
     nodes: Vec<NodeId>,
     must_keep_keys: bool,
     successions: Successions,
+    /// How many runs of any node have started.
+    starts: u32,
 }
 
 impl Run {
@@ -169,24 +178,32 @@ impl Run {
 
     /// Has every pair go on rekeying for a minute, which must finish every key that it had read.
     ///
-    /// A read key that comes back after a lost disk has its minute from then, so this first waits for those.
+    /// A read key that comes back after a lost disk has its minute from then, so this first waits for those. A lossy line
+    /// can bring a takeover at any time, which makes the minute longer.
     fn move_on(&mut self) {
         let until = self.lab.world.now() + RESTORING_LIMIT;
         while self.clients.awaits_collected_keys(&self.lab.world) && self.advance() < until {}
-        let began = self.lab.world.now();
+        let (began, starts) = (self.lab.world.now(), self.starts);
         self.clients.are_moving_on = true;
-        let steps = [(3 * SECOND, 0)].into_iter().chain([(10 * SECOND, 0); 5]).chain([(10 * SECOND, began)]);
-        for (wait, moved_on_from) in steps {
-            let at = self.lab.world.now() + wait;
+        for round in 0u32.. {
+            let at = self.lab.world.now() + if round == 0 { 3 * SECOND } else { ROUND };
             self.clients.rekey_again(at);
-            self.clients.moved_on_from = moved_on_from;
+            while self.lab.safety.violations().is_empty() && self.lab.world.now() + CHECK_EVERY < at {
+                self.advance();
+            }
+            let counted =
+                round.saturating_sub((self.starts - starts).min(MOST_STARTS) * ROUNDS_LOST_BY_START);
+            let [has_moved_on, have_strays] = MOVING_ON_ROUNDS.map(|rounds| counted >= rounds);
+            if has_moved_on {
+                self.clients.moved_on_from = began;
+            }
+            if have_strays {
+                self.clients.strays_moved_on_from = began;
+            }
             self.recover(at, false);
-        }
-        for strays_moved_on_from in [0, 0, began] {
-            let at = self.lab.world.now() + 10 * SECOND;
-            self.clients.rekey_again(at);
-            self.clients.strays_moved_on_from = strays_moved_on_from;
-            self.recover(at, false);
+            if have_strays {
+                return;
+            }
         }
     }
 
@@ -226,7 +243,8 @@ impl Run {
     }
 
     fn advance_to(&mut self, until: Micros) -> Micros {
-        let Self { lab, recorder, clients, storms, coverage, nodes, must_keep_keys, successions } = self;
+        let Self { lab, recorder, clients, storms, coverage, nodes, must_keep_keys, successions, starts } =
+            self;
         let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
         while most_packets > 0 {
             match lab.run_until(until.min(clients.next_at())) {
@@ -251,6 +269,7 @@ impl Run {
                 }
                 Some((notice, _)) => {
                     recorder.note(&lab.world, &notice, &mut lab.safety.outages);
+                    *starts += u32::from(matches!(notice, Notice::Started(_)));
                     if let Notice::Started(node) = notice
                         && let Some(id) =
                             must_keep_keys.then(|| clients.left_behind(&lab.world, node)).flatten()
