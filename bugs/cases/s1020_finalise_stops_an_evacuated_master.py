@@ -75,7 +75,7 @@ def after_an_orderly_move_and_a_lost_disk() -> Faults:
             yield f"a retry from before the move gets {'other keys' if retry.keys else retry.outcome}"
 
 
-@bug("S1020", "fixed", seconds=30)
+@bug("S2272", "open", "in doubt, a token gets catching_up", seconds=30)
 def from_a_node_that_has_let_its_recorder_go() -> Faults:
     """Nothing that runs can say that west had no token (W786). The command says so."""
     with ring_where_east_needs_no_west() as net:
@@ -87,7 +87,7 @@ def from_a_node_that_has_let_its_recorder_go() -> Faults:
         if (outcome := alice.insist("bob", "enc_keys", seconds=30).outcome) != "ok":
             yield f"a call with no token gets {outcome}"
         alice.token = "new"
-        if (outcome := alice.insist("bob", "enc_keys", seconds=2).outcome) != "catching_up":
+        if (outcome := alice.insist("bob", "enc_keys", seconds=2).outcome) != "ok":
             yield f"while west is in doubt, a token gets {outcome}"
         net.admin("retire-node", "west", "--force")
         if (outcome := alice.insist("bob", "enc_keys", seconds=30).outcome) != "ok":

@@ -14,7 +14,7 @@ The counter knew only of trimming and of age.
 **Fix.** A locked reserve stays locked until the commit with the ruling is witnessed. In the simulator, 382 kB went before, and now the 232 kB of the reserve.
 The counter is now what came in, less what was used or is held, so it covers every way of losing key. The node logs a reserve that it gives up.
 
-**What must still go.** The reserve itself. Restarted witnesses may have old disks, and both ends may have been paused while copies of them spent it, so no one can show it to be unspent.
+**What must still go.** The reserve itself ([L2273](L2273.md)). Restarted witnesses may have old disks, and both ends may have been paused while copies of them spent it, so no one can show it to be unspent.
 Freezing it was not chosen: `thaw` is an operator's word that no earlier process still runs, and this one may be such a process. Restart witnesses in turn, which costs nothing.
 
 **Test.** `witnesses_that_restart_together_cost_only_the_reserve_and_that_is_counted`.

@@ -69,7 +69,7 @@ A destination's copy cannot tell which keys were issued, so all that it had in t
 | The other end is retired | The key is taken on this end's word, marked, as one from an old disk is |
 
 Two things stay as they were. A key gets a whole new lifetime, as at any restart, since no clock is trusted to end a key.
-An imported key also needs its row, which is sent only to the machines that the map lists, at the gateway and the slave's node. Any one of their disks will do. If all were restored, its bytes are nowhere, as for any key whose two nodes have lost their disks.
+An imported key also needs its row, which is sent only to the machines that the map lists, at the gateway and the slave's node. Any one of their disks will do. If all were restored, its bytes are nowhere, as for any key whose two nodes have lost their disks ([L2271](L2271.md)).
 `a_peers_key_outlives_a_restore_if_any_disk_that_was_sent_its_row_does`, in `crates/site/gateway/src/search/repeats.rs`, shows both.
 
 **Tests.** `the_key_outlasts_a_second_in_which_that_copy_is_cut_off`, for cuts of up to 10 minutes, and `crates/lab/sim/tests/scripted/copies/leftovers.rs`. `bugs/cases/l78_keys_of_a_stopped_copy.py` runs on real processes.

@@ -13,8 +13,8 @@
 **Fix.** `--stopped` also fills in the recorders of an application's earlier stays at silent nodes, and `finalise --force` does so for the nodes that it leaves out. [S1211](S1211.md) is the same under approvals.
 
 **A former home with no recorder.** A node that has neither applications nor keys lets its recorder go. If it is then lost, and the new home loses its disk too, tokens wait as [W786](W786.md) says: until it is back, or is retired (after that loss, with `--force`), or for `key_lifetime_s`. Calls with no token are served.
-Such a node seldom has a token, so the wait is mostly needless. But a view with no recorder does not prove that: a site may have served tokens beside its standby before it could name one. Ending the wait needs the home's own word, stored with the stay when the master leaves. That is not built.
+Such a node seldom has a token, so the wait is mostly needless. But a view with no recorder does not prove that: a site may have served tokens beside its standby before it could name one. Ending the wait needs the home's own word, stored with the stay when the master leaves. That is not built: see [S2272](S2272.md).
 
-**Tests.** The three functions of `bugs/cases/s1020_finalise_stops_an_evacuated_master.py`.
+**Tests.** The three functions of `bugs/cases/s1020_finalise_stops_an_evacuated_master.py`. The last expects S2272.
 
 **Cost.** Those commands ask the silent home's witnesses once more, and may sign one more edition. It was not timed alone.

@@ -20,7 +20,7 @@ Three miscounts outlasted that rule.
 
 **What lost.** Letting the standby count: it cannot know which commits the other has counted. A view's base, in place of the new message: positions do not rise with each commit.
 
-Three more cannot be counted exactly, since the only word of them is at a machine that may be gone for good. They were silently wrong. The report now has each as `in_doubt`.
+Three more cannot be counted exactly, since the only word of them is at a machine that may be gone for good. They were silently wrong. The report now has each as `in_doubt`, and they are listed as [W2270](W2270.md).
 
 | In doubt | Until |
 |---|---|

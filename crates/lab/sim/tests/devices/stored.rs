@@ -193,5 +193,6 @@ fn witnesses_that_restart_together_cost_only_the_reserve_and_that_is_counted() {
         let gone = after.unkept_bytes - before.unkept_bytes;
         let reserve = before.reserve_bytes;
         assert!((reserve..reserve + 10 * BYTES_PER_S).contains(&gone), "{apart}: {before:?} {after:?}");
+        keybraid_bugs::open_bug("L2273", "the reserve went", || assert!(gone < reserve, "the reserve went"));
     }
 }

@@ -1,5 +1,6 @@
 //! What the nodes count for `report`.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{Export, MILLISECOND, SECOND, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
@@ -158,7 +159,7 @@ fn counts_that_go_with_a_deposed_machine_are_in_doubt() {
         assert!(error <= in_doubt, "off by {error} after {round} ms, with {in_doubt} in doubt");
         lost += error;
     }
-    assert!(lost > 0, "no count was lost");
+    open_bug("W2270", "counts were lost", || assert_eq!(lost, 0, "counts were lost"));
 }
 
 /// W1264. The node's record may outlive its disk, at its standby or in a saved report.
@@ -172,6 +173,7 @@ fn a_collection_that_a_lost_node_may_have_counted_is_in_doubt() {
     net.collect_within(15 * SECOND, &pair, &keys);
     net.wait(SECOND);
     assert_eq!((net.world().given, net.world().in_doubt), ([1, 2], 1));
+    open_bug("W2270", "counted twice", || assert_eq!(net.world().given, [1, 1], "counted twice"));
 }
 
 /// W1264.
@@ -190,5 +192,8 @@ fn a_refused_export_is_unseen_or_in_doubt_if_its_master_has_moved() {
         }
         net.wait(100 * SECOND);
         assert_eq!((net.world().unseen, net.world().in_doubt), ((!moves).into(), moves.into()));
+        if moves {
+            open_bug("W2270", "not counted", || assert_eq!(net.world().unseen, 1, "not counted"));
+        }
     }
 }

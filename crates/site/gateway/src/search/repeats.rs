@@ -314,6 +314,11 @@ fn a_peers_key_outlives_a_restore_if_any_disk_that_was_sent_its_row_does() {
             sleep(SETTLING).await;
             let outcome = dec_keys(world, 0, &pair, &[key.0], None).await.map(drop);
             assert_eq!(outcome, spared.map(drop).ok_or(Failure::NotFound), "{spared:?}");
+            if spared.is_none() {
+                keybraid_bugs::open_bug("L2271", "the key was lost", || {
+                    assert!(outcome.is_ok(), "the key was lost");
+                });
+            }
         });
     }
 }
