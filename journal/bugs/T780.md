@@ -1,6 +1,4 @@
-# T780: one known issue has only a test that passes whether or not the bug shows
-
-**Known issue.** What is left of [S11](S11.md) shows only by timing, on real processes.
+# T780: known issues had only tests that pass whether or not the bug shows
 
 **Found by** a model reading the journal against the code.
 
@@ -14,3 +12,6 @@
 **Test.** `bugs/cases/t780_tests_that_cannot_fail.py` names each open bug that only such tests mark.
 
 **Tried for S11.** A drill with standbys on one core, so that no host could keep up. At twice the load calls hung, but the run took 332 s. At the usual load it had not ended after 130 s. That is too long for CI.
+Calls on a schedule at a site with a fiftieth of a core mostly failed in their handshakes, which is [P460](P460.md).
+
+**What shows S11.** 128 callers connect first, and both machines of their site then run for 1 ms in each 200. In five runs, two of them of a release build, 229 to 406 of about 1,200 calls took over a second, and the longest 2.8 to 8.1 s. With 1 ms in 100 the longest was as low as 2.1 s, which left less margin.
