@@ -13,13 +13,14 @@ until [[ -e net/cluster.json ]]; do kill -0 $up && sleep 0.2; done
 cc -shared -fPIC -DDELAY_MS=120 -o slow-disk.so "$examples/explain/slow-disk.c"
 echo "$PWD/" >slow-disk
 
-# Exactly these checks must be at risk. A host that keeps stalling is unfit too, so it gets a few tries.
+# Exactly these checks must be at risk, and "stalls" too if this host really keeps stalling. A busy host gets a few tries.
 risks() {
-    local code found
+    local code found named
     for _ in {1..5}; do
         code=0
         found=$(keybraid --log warn doctor --json "${@:2}") || code=$?
-        if [[ $code == $((${#1} > 0)) && $(jq -r '[.checks[] | select(.verdict == "risk").name] | join(", ")' <<<"$found") == "$1" ]]; then
+        named=$(jq -c '[.checks[] | select(.verdict == "risk").name]' <<<"$found")
+        if [[ $code == $(jq '[length, 1] | min' <<<"$named") && $(jq -r '. - ["stalls"] | join(", ")' <<<"$named") == "$1" ]]; then
             jq -r --arg run "${*:2}" '"\n\($run)", (.checks[] | select(.verdict == "risk" or .name == "rekeys") | "  \(.verdict) \(.name): \(.found)")' <<<"$found"
             return
         fi

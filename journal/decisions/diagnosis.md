@@ -86,7 +86,7 @@ What `doctor --config` checks:
 | `configuration`, `certificates`, `ports` | The node would not start, or its certificate is not valid now |
 | `limits` | Too few threads, or fewer connections than applications |
 | `disk` | The data folder cannot be written, a sync hangs, or under 64 MB is free |
-| `cores` | It is held up for over 200 ms, twice in 6 s |
+| `stalls` | Two stalls of over 50 ms were each long enough to take a rekey past 200 ms |
 | `device`, `partner`, `witnesses` | A device, the partner or half of the witnesses do not answer. With a standby, a vote would take over 100 ms. |
 | `clock` | It is a minute from the other machines' |
 | `rekeys` | Syncs, the line to the standby or nearest witness, and lateness on its `cores` could add up to over 200 ms |
@@ -116,3 +116,49 @@ Both cases of [W2124](../bugs/W2124.md) are now right. Of the five new loads, th
 - **Stalls in every second count as the usual lateness,** so the formula charges one to each of six wakes. These rekeys met one at most.
 
 The earlier table's rows for 128 loops, `nice` 19 and stops of half the time or more were not run again, nor were slow disks and far witnesses.
+
+## A rekey meets one stall
+
+Both wrong verdicts above came from one figure, the usual lateness, standing for two things. A machine that queues for a core is late again at each wake. One that stalls runs freely in between, so a rekey meets one stall however often they come, and only their length matters ([W2274](../bugs/W2274.md)).
+
+- Lateness is charged to all six wakes only if at least one wake in six is slow, or the machine is held up for over 60% of the time.
+- A new check, `stalls`, adds one stall to the rest of the budget. Two stalls that would each make a rekey late are a risk, and one is a note.
+- `--config` watches for stalls during all its tests, which take 12 s. If it has seen just one, and no other risk, it watches on for up to 30 s in all.
+- `--dir` asks each machine for its last minute, less its first 5 s.
+
+The two thresholds were chosen on the timings of 8 to 64 busy loops, and of stops of 50 to 95 ms in 100, 100 in 200, 150 in 400 and in 1,000, and 250 in 5,000.
+
+| Option | Why not. None was built, and the figures are from those timings. |
+|---|---|
+| The longest six turns in a row | 184 to 332 ms beside 20 to 40 loops, where no rekey missed |
+| One stall, and the mean lateness at the other five wakes | A node's timers are spread evenly in time, so its mean has the stalls again: about 205 ms for 150 in each second |
+| The kernel's counts of waits for a core | They leave out a process that is stopped, and a node does not report them |
+
+`doctor_cpu.py`, with a test build and one run each. The host's load was 120 to 350 on 32 cores, and builds shared the trial's core. `--config` runs before the rekeys, so it can meet other noise than they do.
+
+| The CPU | Missed of 240 | Longest, ms | `--config` | `--dir` |
+|---|---|---|---|---|
+| **The nine loads above** | | | | |
+| Free, or beside 8 or 20 loops | 0 | 52, 48, 152 | Fit | Fit |
+| Beside 32 | 0 | 183 | Unfit at 201 ms: **too strict** | Fit |
+| Beside 48 | 30 | 293 | Unfit | Unfit |
+| Stopped for 30 ms in 100 | 0 | 55 | Fit | Fit |
+| For 150 ms in 1 s | 0 | 158 | Fit | Fit |
+| For 300 ms in 2 s | 22 | 349 | Unfit | Unfit |
+| For 250 ms in 5 s | 2 | 237 | Unfit | Unfit |
+| **Twelve that it was not tuned on** | | | | |
+| Beside 14 loops | 0 | 97 | Fit | Fit |
+| Beside 56 | 104 | 396 | Unfit | Unfit |
+| For 40 ms in 1 s, 60 in 300, 120 in 700, or 170 in 2,500 | 0 | 58, 84, 156, 193 | Fit | Fit |
+| For 85 ms in 100 | 229 | 996 | Unfit | Unfit |
+| For 220 ms in 3 s, or 400 in 11 s | 2, 5 | 238, 423 | Unfit | Unfit |
+| For 230 ms in 9 s | 1 | 214 | Unfit | Fit, with a note: **wrong** |
+| For 260 ms in 4 s, beside 6 loops | 7 | 301 | Unfit | Unfit |
+| For 100 ms in 1.5 s, beside 6 loops | 3 | 215 | Fit: **wrong** | Fit: **wrong** |
+
+An earlier run of all 21 had the same rule, but `--dir` still counted a machine's start, whose first turns took 260 to 820 ms. That gave every machine one stall for nothing, and is the only thing that was changed afterwards.
+In that run `--config` was wrong on 14 loops (longest rekey 174 ms) and `--dir` on 100 ms beside 6 loops (210). Both passed 150 ms in 1 s and 170 in 2.5 s, where one rekey each took 201 and 228 ms.
+
+**What is left.** Each wrong verdict of the two runs was on a load whose longest rekey was within 30 ms of the 200. A node with no standby notices a stall only by its next timer, so `--dir` reads it short. Stalls that are over 12 s apart may pass `--config`.
+
+`examples/doctor.sh` no longer tries again when the host itself stalls: it shows `stalls`, and requires the other risks exactly. With one stall it takes up to 18 s longer.

@@ -28,7 +28,7 @@ def verdict(output: str) -> str:
     found = [
         f"{check['name']} ({check['verdict']}): {check['found']}"
         for check in report["checks"]
-        if check["verdict"] == "risk" or check["name"] in ("cores", "rekeys", "west")
+        if check["verdict"] == "risk" or check["name"] in ("cores", "stalls", "rekeys", "west")
     ]
     return f"{'fit' if report['is_fit'] else 'UNFIT'} {found}"
 

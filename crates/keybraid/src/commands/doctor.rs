@@ -1,7 +1,6 @@
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Result;
 use keybraid_dashboard::{Watcher, checks_table};
@@ -54,5 +53,5 @@ async fn ask(dir: &Path, progress: impl Fn(&str)) -> Result<Vec<Check>> {
     let network = LiveNetwork::open(dir)?;
     network.operator().connect_ahead(|done, all| progress(&format!("calling machine {done} of {all}"))).await;
     progress("measuring");
-    Ok(Watcher::new(network).measure(Duration::from_secs(1)).await?.checks())
+    Watcher::new(network).checks().await
 }

@@ -9,6 +9,7 @@ use futures_util::future::{join, join_all};
 use keybraid_config::NetworkMap;
 use keybraid_config::admin_api::StatusReport;
 use keybraid_core::{MachineId, NodeId, Side};
+use keybraid_history::timings::{Check, Question};
 use keybraid_history::{HOUR, Millis, Name, Span};
 use keybraid_model::LinkFault;
 use keybraid_report::Report;
@@ -16,9 +17,10 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cities::Cities;
+use crate::diagnosis::{Measured, Site};
 use crate::far::FarPairs;
 use crate::readings::Readings;
-use crate::{Overview, Source, Totals, Upgrade, gather};
+use crate::{NodeState, Overview, PairSource, Source, Totals, Upgrade, gather};
 
 /// However many people watch, nodes are asked no more often than this.
 const MIN_INTERVAL: Duration = Duration::from_millis(800);
@@ -31,6 +33,10 @@ pub(crate) const CHARTED: Duration = Duration::from_secs(120);
 const MIN_HISTORY_INTERVAL: Duration = Duration::from_secs(4);
 /// It takes a measurement of the whole network, and a plan.
 const MIN_UPGRADE_INTERVAL: Duration = Duration::from_secs(20);
+/// A status has too few seconds to show stalls that are seconds apart.
+const STALLS_SINCE_MS: Millis = 60_000;
+/// A machine's first turns are long, and say nothing of its host.
+const STARTING_MS: Millis = 5_000;
 
 pub struct Watcher<S> {
     pub(crate) source: Arc<S>,
@@ -54,6 +60,41 @@ struct State {
     polled: Polled,
     latest: Option<(Instant, Arc<Overview>)>,
     samples: VecDeque<(Instant, Totals)>,
+}
+
+impl<S: PairSource> Watcher<S> {
+    /// Whether each site can keep the 200 ms.
+    pub async fn checks(&self) -> Result<Vec<Check>> {
+        let (overview, map) = (self.measure(Duration::from_secs(1)).await?, self.source.map()?);
+        let now = UNIX_EPOCH.elapsed()?.as_millis() as Millis;
+        let from = now.saturating_sub(STALLS_SINCE_MS);
+        // The overview names a machine that does not answer.
+        let since = async |id, from| {
+            // Its clock may be ahead.
+            let question = Question { period: Span { from, until: Millis::MAX }, pair: None };
+            timeout(NODE_TIMEOUT, self.source.timings(id, &question)).await.ok()?.ok()
+        };
+        let ask = async |id| {
+            let timings = since(id, from).await?;
+            let began = timings.span?.from;
+            let timings = if began > from { since(id, began + STARTING_MS).await? } else { timings };
+            Some((map.machine_name(id), timings))
+        };
+        let answers = join_all(map.machines().map(ask)).await;
+        let all = Measured::from_iter(answers.iter().flatten().map(|(name, timings)| (&**name, timings)));
+        let mut stalls = Vec::new();
+        for (node, view) in map.nodes.iter().zip(&overview.nodes) {
+            if view.state != NodeState::Retired && view.applications != Some(0) {
+                stalls.extend(
+                    Site::new(&node.name, node.sides().map(|it| node.machine_name(it)), &all).stalls(),
+                );
+            }
+        }
+        // A machine may be the recorder of several sites.
+        stalls.sort_by(|a, b| a.found.cmp(&b.found).then(b.verdict.cmp(&a.verdict)));
+        stalls.dedup_by(|a, b| a.found == b.found);
+        Ok([overview.checks(), stalls].concat())
+    }
 }
 
 impl<S: Source> Watcher<S> {

@@ -2,28 +2,42 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_history::timings::{Budget, Check, Verdict};
+use keybraid_history::timings::{Budget, Check, FREE_ITS_CORES, Verdict};
 
-use super::{Cause, Duty, Finding, Site};
+use super::{Cause, Duty, Finding, Part, Site};
 use crate::{NodeState, Overview};
 
 impl Site<'_> {
-    pub fn fitness(&self) -> Check {
-        let (parts, causes) = (self.parts(), self.causes(&BTreeMap::new()));
+    fn budget(&self) -> Budget {
+        let parts = self.parts();
+        let usual_ms = |part: &Part| {
+            if part.cause == Cause::Cpu { part.wakes().lateness_ms() } else { part.times.usual_ms() }
+        };
         let most = |is_it: &dyn Fn(Cause, Duty) -> bool| {
-            parts
-                .iter()
-                .filter(|it| is_it(it.cause, it.duty))
-                .map(|it| it.times.usual_ms())
-                .fold(0.0, f64::max)
+            parts.iter().filter(|it| is_it(it.cause, it.duty)).map(usual_ms).fold(0.0, f64::max)
         };
         let backing =
             |duty| most(&|a, b| (a, b) == (Cause::Line, duty)) + most(&|a, b| (a, b) == (Cause::Disk, duty));
-        let budget = Budget {
+        Budget {
             sync: most(&|cause, duty| (cause, duty) == (Cause::Disk, Duty::Active)),
             backing: backing(Duty::Standby).max(backing(Duty::Recorder)),
             lateness: most(&|cause, _| cause == Cause::Cpu),
+        }
+    }
+
+    /// One for each machine whose stalls could make its rekeys late.
+    pub fn stalls(&self) -> Vec<Check> {
+        let budget = self.budget();
+        let check = |part: Part| {
+            let found = format!("{} has had {}", part.machine, part.wakes().stalls_in_words());
+            Check::ok("stalls", found).or(part.wakes().stalls_verdict(budget), true, FREE_ITS_CORES)
         };
+        let processors = self.parts().into_iter().filter(|it| it.cause == Cause::Cpu);
+        processors.map(check).filter(|it| it.verdict != Verdict::Ok).collect()
+    }
+
+    pub fn fitness(&self) -> Check {
+        let (parts, causes) = (self.parts(), self.causes(&BTreeMap::new()));
         let slowest = parts.iter().max_by(|a, b| a.times.usual_ms().total_cmp(&b.times.usual_ms()));
         let named = if causes.is_empty() {
             Vec::from_iter(slowest.map(|it| it.finding(self.name)))
@@ -31,7 +45,7 @@ impl Site<'_> {
             causes.clone()
         };
         let step = in_words(&named);
-        budget.check(self.name, &step).or(Verdict::Note, !causes.is_empty(), step)
+        self.budget().check(self.name, &step).or(Verdict::Note, !causes.is_empty(), step)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The disks, processors and lines that a site's replies rest on.
 
-use keybraid_history::timings::{Histogram, Timings, ms};
+use keybraid_history::timings::{Histogram, Timings, Wakes, ms};
 
 use super::{Cause, Finding, Site};
 
@@ -93,6 +93,11 @@ impl<'a> Site<'a> {
 }
 
 impl Part<'_> {
+    /// Of the machine that has timed it.
+    pub fn wakes(&self) -> Wakes<'_> {
+        Wakes { times: &self.timings.wakes, period_ms: self.timings.span.map_or(0, |it| it.length()) as f64 }
+    }
+
     fn is_nearly_always_slow(&self) -> bool {
         self.times.slow_count() as f64 >= NEARLY_ALWAYS * self.times.count() as f64
     }

@@ -1,5 +1,5 @@
 use keybraid_history::Span;
-use keybraid_history::timings::Stages;
+use keybraid_history::timings::{Stages, Verdict};
 
 use super::*;
 
@@ -96,4 +96,23 @@ fn no_quick_part_is_blamed_for_want_of_a_slow_one() {
     let all = Measured::from_iter(network.iter().map(|(name, timings)| (*name, timings)));
     let (site, lost) = (Site::new("east", ["east".into()], &all), [(Stage::Commit, 900.0)].into());
     assert_eq!((site.causes(&lost), site.passing_cause(&lost)), (Vec::new(), None));
+}
+
+/// W2274
+#[test]
+fn a_site_is_unfit_by_the_length_of_its_machines_stalls_and_not_by_their_number() {
+    let verdicts = |machine: &str, ms, each_s: u64| {
+        let network = network(|a, thing, at, nth| {
+            ((a, thing, at % each_s, nth) == (machine, "wake", 0, 0)).then_some(ms)
+        });
+        let all = Measured::from_iter(network.iter().map(|(name, timings)| (*name, timings)));
+        let site = Site::new("east", ["east".into()], &all);
+        (site.fitness().verdict, Vec::from_iter(site.stalls().iter().map(|it| it.verdict)))
+    };
+    assert_eq!(verdicts("east", 150.0, 1), (Verdict::Note, vec![]));
+    assert_eq!(verdicts("east", 250.0, 10), (Verdict::Ok, vec![Verdict::Note]));
+    for machine in ["east", "north"] {
+        assert_eq!(verdicts(machine, 250.0, 5), (Verdict::Ok, vec![Verdict::Risk]));
+    }
+    assert_eq!(verdicts("west", 250.0, 5), (Verdict::Ok, vec![]));
 }

@@ -76,10 +76,11 @@ impl Histogram {
 
     /// What a call has to reckon with. One stall counts for nothing.
     pub fn usual_ms(&self) -> f64 {
-        match self.is_lasting() {
-            true => self.slow_mean_ms(),
-            false => (self.sum_ms - self.slow_ms) / (self.count() - self.slow_count()).max(1) as f64,
-        }
+        if self.is_lasting() { self.slow_mean_ms() } else { self.prompt_mean_ms() }
+    }
+
+    pub fn prompt_mean_ms(&self) -> f64 {
+        (self.sum_ms - self.slow_ms) / (self.count() - self.slow_count()).max(1) as f64
     }
 
     pub fn mean_ms(&self) -> f64 {

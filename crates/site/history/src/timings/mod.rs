@@ -11,7 +11,7 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use crate::{Millis, Name, Span};
-pub use fitness::{Budget, Check, PROMISE_MS, Verdict, ms};
+pub use fitness::{Budget, Check, FREE_ITS_CORES, PROMISE_MS, Verdict, Wakes, ms};
 pub use histogram::{BOUNDS_MS, Counts, Histogram, LASTING_S, SLOW_MS, add_counts, quantile_ms};
 pub use recent::Recent;
 pub use stages::{Stage, Stages};

@@ -3,18 +3,22 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use keybraid_config::Loaded;
-use keybraid_history::timings::{Check, Histogram, LASTING_S, PROMISE_MS, Verdict};
+use keybraid_history::timings::{
+    Budget, Check, FREE_ITS_CORES, Histogram, LASTING_S, SLOW_MS, Verdict, Wakes, ms,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{is_slow, usually};
 
 const TEST: Duration = Duration::from_secs(LASTING_S + 1);
+/// A machine that has stalled once is watched for a second stall, until it has been watched for this long in all.
+const LONGEST_WATCH: Duration = Duration::from_secs(30);
 const HUNG_AFTER: Duration = Duration::from_secs(20);
 /// Leaves the disk to a node that is running.
 const BETWEEN_SYNCS: Duration = Duration::from_millis(5);
@@ -24,6 +28,7 @@ const BLOCKS: u64 = 32;
 const TURN: Duration = Duration::from_millis(1);
 /// A node stops when its disk is full.
 const LEAST_FREE_MB: u64 = 64;
+const NO_PANIC: &str = "no holder panics";
 
 /// `step` returns how long the thing took that it has done once.
 fn time(mut step: impl FnMut() -> Result<Duration>) -> Result<Histogram> {
@@ -84,7 +89,8 @@ pub fn disk(config: &Loaded, data: &Path, syncs: &Histogram) -> Result<Check> {
         ))
 }
 
-pub fn time_lateness() -> Histogram {
+/// For [`Budget::lateness`].
+pub fn time_lateness() -> f64 {
     let worked = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let turn = || {
         let (began, before) = (Instant::now(), worked());
@@ -92,20 +98,53 @@ pub fn time_lateness() -> Histogram {
         sleep(TURN);
         Ok(began.elapsed().saturating_sub(2 * TURN))
     };
-    time(turn).expect("no turn fails")
+    let began = Instant::now();
+    let times = &time(turn).expect("no turn fails");
+    Wakes { times, period_ms: began.elapsed().as_secs_f64() * 1000.0 }.lateness_ms()
 }
 
-pub fn cores(config: &Loaded, lateness: &Histogram) -> Check {
+/// `lateness` is of every wake.
+pub fn cores(config: &Loaded, lateness: f64) -> Check {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let step =
-        "Give it cores of its own: look for a CPU limit, a busy neighbour, swap or a host that pauses it.";
-    Check::ok("cores", format!("{cores}; {}", usually("it runs late by", lateness)))
-        // Any host may stall once.
-        .or(Verdict::Risk, lateness.count_over(PROMISE_MS) > 1, step)
-        .or(Verdict::Note, is_slow(lateness), step)
+    Check::ok("cores", format!("{cores}; it runs late by {}", ms(lateness)))
+        .or(Verdict::Note, lateness > SLOW_MS, FREE_ITS_CORES)
         .or(
             Verdict::Note,
             cores < 2 && config.directory.applications_here > 0,
             "Give a site two cores or more.",
         )
+}
+
+/// Stalls may be seconds apart, so a thread looks out for them during all the other tests.
+pub struct StallWatch {
+    began: Instant,
+    times: Arc<Mutex<Histogram>>,
+}
+
+impl StallWatch {
+    pub fn start() -> Result<Self> {
+        let (began, times) = (Instant::now(), Arc::new(Mutex::new(Histogram::default())));
+        let (wanted, mut woke) = (Arc::downgrade(&times), began);
+        std::thread::Builder::new().spawn(move || {
+            while let Some(times) = wanted.upgrade() {
+                sleep(TURN);
+                let late = std::mem::replace(&mut woke, Instant::now()).elapsed().saturating_sub(TURN);
+                times.lock().expect(NO_PANIC).record(late.as_secs_f64() * 1000.0);
+            }
+        })?;
+        Ok(Self { began, times })
+    }
+
+    /// `may_wait` is asked before it watches on.
+    pub fn check(self, budget: Budget, may_wait: impl Fn() -> bool) -> Check {
+        loop {
+            let (times, watched) = (*self.times.lock().expect(NO_PANIC), self.began.elapsed());
+            let wakes = Wakes { times: &times, period_ms: watched.as_secs_f64() * 1000.0 };
+            let verdict = wakes.stalls_verdict(budget);
+            if verdict != Verdict::Note || watched >= LONGEST_WATCH || !may_wait() {
+                return Check::ok("stalls", wakes.stalls_in_words()).or(verdict, true, FREE_ITS_CORES);
+            }
+            sleep(100 * TURN);
+        }
+    }
 }

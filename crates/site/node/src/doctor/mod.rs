@@ -30,6 +30,7 @@ pub fn examine(settings_path: &Path, data: Option<&Path>, progress: impl Fn(&str
         ports(&config),
     ]);
 
+    let watch = host::StallWatch::start();
     progress("timing syncs");
     let syncs = host::time_syncs(&folder);
     let sync = syncs.as_ref().map_or(0.0, Histogram::usual_ms);
@@ -37,7 +38,7 @@ pub fn examine(settings_path: &Path, data: Option<&Path>, progress: impl Fn(&str
     checks.push(or_risk("disk", syncs.and_then(|syncs| host::disk(&config, &folder, &syncs)), step));
     progress("timing the processor");
     let lateness = host::time_lateness();
-    checks.push(host::cores(&config, &lateness));
+    checks.push(host::cores(&config, lateness));
     progress("calling devices and witnesses");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (of_others, line) = runtime.block_on(others::examine(config.into(), sync));
@@ -46,7 +47,7 @@ pub fn examine(settings_path: &Path, data: Option<&Path>, progress: impl Fn(&str
     checks.extend(of_others);
 
     // The other machine's disk is for its own doctor to time. It is taken to be like this one.
-    let budget = Budget { sync, backing: line + sync, lateness: lateness.usual_ms() };
+    let budget = Budget { sync, backing: line + sync, lateness };
     let parts = [
         ("its disk", sync),
         ("the line to its standby or nearest witness", line),
@@ -54,6 +55,12 @@ pub fn examine(settings_path: &Path, data: Option<&Path>, progress: impl Fn(&str
     ];
     let (worst, _) = parts.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).expect("there are three");
     checks.push(budget.check("rekeys", format!("Most of that is down to {worst}.")));
+    let is_undecided = checks.iter().all(|it| it.verdict != Verdict::Risk);
+    let may_wait = || {
+        progress("watching for a second stall");
+        is_undecided
+    };
+    checks.push(or_risk("stalls", watch.map(|it| it.check(budget, may_wait)), "Allow it more threads."));
     Ok(checks)
 }
 
