@@ -288,6 +288,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2000](L2000.md): a node that is between two recorders gives slaves keys with one copy of their audit entries
 - [L2001](L2001.md): after a restart, a busy pair loses a key that its slave has only just read or asked for again
 - [L2125](L2125.md): after `finalise` and a move, a key from 0.4.0 was refused to a SKIP slave
+- [L2271](L2271.md) (**limit**): an imported key is lost with all disks of its gateway and its slave's node
+- [L2273](L2273.md) (**limit**): a link discards its reserve when its witnesses restart together
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -623,6 +625,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2160](W2160.md): a command said that nothing was changed, after its revocation had gone ahead
 - [W2161](W2161.md): a void of all keys missed one whose call had met a full queue
 - [W2210](W2210.md): a slave that had moved to its key's source could get the key again after reading it
+- [W2270](W2270.md) (**open**): after a lost machine or a move, `report`'s counts can be off by its `in_doubt`
+- [W2274](W2274.md): `doctor` passed rare long stalls, and failed frequent short ones
 - [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
 
 ## Replies that are lost
@@ -829,6 +833,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1980](S1980.md): one peer can take all of a proxy's connections
 - [S2121](S2121.md): a node that stops during a call to its token crashes
 - [S2212](S2212.md): a pair within a site got no keys if its keepers were far and slow, and its recorder was near
+- [S2272](S2272.md) (**open**): tokens wait if a master's emptied former home and its new one's disk are lost
 
 ## Not served in 200 ms, or not refused at once
 
@@ -967,7 +972,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md) (**open**): one known issue has only a test that passes whether or not the bug shows
+- [T780](T780.md): known issues had only tests that pass whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
 - [T782](T782.md): some tests on real processes passed a needless refusal
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
