@@ -18,4 +18,6 @@
 
 **Cost.** With two sites in its URL, such a refusal takes a second call, of at most 1 s. A guarded standby refuses `status` while its partner takes over 100 ms.
 
+**Not covered.** An idle home finds out up to 5 s after the cut, and the recovery takes 3.5 s. In between it gives no key, but still gives a `status`.
+
 **Test.** `bugs/cases/s641_client_stays_with_a_cut_off_home.py`, which showed the bug before the fix.
