@@ -1,6 +1,7 @@
 """The harness must be able to fail. Run with `python3 -m unittest bugs.test_harness`."""
 
 import io
+import mmap
 import os
 import tempfile
 import threading
@@ -11,6 +12,7 @@ from pathlib import Path
 
 from bugs import known_issues, runner
 from bugs.case import ROOT, Case, Expectation, Faults, Result, bug, cases_in, stage
+from bugs.rig.stalls import RECORD, Stalls
 
 
 @bug("X1", "open", "lost", seconds=1)
@@ -116,3 +118,30 @@ class Harness(unittest.TestCase):
     def test_marks_in_rust(self) -> None:
         text = 'open_bug("K1", ..); open_bug_seed(\n    "P8", ..); timing_bug_async("S11", ..); other("L2")'
         self.assertEqual(known_issues.marked_in_rust(text), ["K1", "P8", "S11"])
+
+
+class HostStalls(unittest.TestCase):
+    def tries(self, outcome: str, stall_s: float) -> int:
+        """Each ends alike, and a core is taken for so long during each. One was taken for long before them."""
+        stalls, record, tries = Stalls(), mmap.mmap(-1, RECORD.size), 0
+        record[:] = RECORD.pack(0, 8)
+        stalls.records.append(record)
+
+        def call() -> str:
+            nonlocal tries
+            tries += 1
+            record[:] = RECORD.pack(0, 8 + tries * stall_s)
+            return outcome
+
+        with redirect_stdout(io.StringIO()):
+            self.assertEqual(stalls.around(call), outcome)
+        return tries
+
+    def test_nothing_is_repeated_without_a_stall(self) -> None:
+        self.assertEqual([self.tries("overloaded", stall_s) for stall_s in (0, 0.04)], [1, 1])
+
+    def test_a_stall_excuses_only_a_call_that_ran_out_of_time_and_only_twice(self) -> None:
+        for outcome in "overloaded", "peer_unreachable", "dec_keys overloaded":
+            self.assertEqual(self.tries(outcome, 0.2), 3)
+        for outcome in "ok", "shortage", "catching_up", "no answer", "dec_keys 400", "dec_keys mismatch":
+            self.assertEqual(self.tries(outcome, 0.2), 1)

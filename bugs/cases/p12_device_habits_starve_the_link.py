@@ -8,15 +8,16 @@ from collections import Counter
 from typing import Any
 
 from bugs.rig import Answer, Devices, Faults, bug, deploy, now, paced, pair, rekey
+from bugs.rig.stalls import Stalls
 
 
 def refusals(devices: Devices, warm_up_s: int, hertz: int, number: int, seconds: int) -> Faults:
-    with deploy(pair(devices), hosts=2) as net:
+    with Stalls() as stalls, deploy(pair(devices), hosts=2) as net:
         alice, bob = net.client("alice"), net.client("bob")
         if isinstance(devices, Slow):
             alice.issue("bob")
         time.sleep(warm_up_s)
-        seen = Counter(rekey(alice, bob, number=number) for _ in paced(hertz, seconds))
+        seen = Counter(stalls.around(lambda: rekey(alice, bob, number=number)) for _ in paced(hertz, seconds))
         if set(seen) != {"ok"}:
             yield f"rekeys got {dict(seen)}, while {devices.stored:.0f} keys wait in the device"
 

@@ -9,6 +9,7 @@ from collections import Counter
 from typing import Any
 
 from bugs.rig import Answer, Devices, Faults, bug, deploy, now, paced, pair, rekey
+from bugs.rig.stalls import Stalls
 
 LATE_S, FAR_KEYS = 2, 100
 
@@ -35,9 +36,9 @@ def only_the_far_store_is_small(control: bool) -> Faults:
     devices = Late(20)
     if control:
         devices.capacity = FAR_KEYS
-    with deploy(pair(devices), hosts=2) as net:
+    with Stalls() as stalls, deploy(pair(devices), hosts=2) as net:
         alice, bob = net.client("alice"), net.client("bob")
         time.sleep(12)
-        seen = Counter(rekey(alice, bob, number=11) for _ in paced(4, 20))
+        seen = Counter(stalls.around(lambda: rekey(alice, bob, number=11)) for _ in paced(4, 20))
         if set(seen) != {"ok"}:
             yield f"rekeys got {dict(seen)}, while {devices.stored:.0f} keys wait in the device"

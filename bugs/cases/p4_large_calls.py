@@ -23,6 +23,7 @@ from bugs.rig import (
 from bugs.rig.client import key_path, request
 from bugs.rig.load import FORK
 from bugs.rig.shapes import App
+from bugs.rig.stalls import Stalls
 from bugs.rig.tools import allow_many_files
 
 CALLS, SLAVES, MASTERS = 600, [f"s{n}" for n in range(10)], [f"batch{n}" for n in range(3)]
@@ -109,19 +110,24 @@ def the_same_on_a_busy_host(control: bool) -> Faults:
 def bulk_calls_beside_two_that_wait_for_a_hung_node(control: bool) -> Faults:
     """Two bulk masters ask for keys for north, which has just hung. A third asks for keys of its own node."""
     west: list[App] = [{"name": name, "priority": "bulk"} for name in [*MASTERS, "carol"]]
-    with up(sites(100_000, west)) as net:
+    with Stalls() as stalls, up(sites(100_000, west)) as net:
         net.must("enrol", "nora", "--node", "north")
         bystander, waiting = net.client(MASTERS[2]), [net.client(master) for master in MASTERS[:2] * 8]
         bystander.issue("carol", **LARGEST)
         for master in waiting:
             master.call("nora", "status")
         time.sleep(3)
-        if not control:
-            net["north"].signal(signal.SIGSTOP)
-        for master in waiting:
-            master.send("POST", key_path("nora", "enc_keys"), LARGEST)
-        time.sleep(0.04)
-        outcome = bystander.call("carol", "enc_keys", LARGEST).outcome
-        print("the two got", Counter(master.read().outcome for master in waiting))
-        if outcome != "ok":
+
+        def ask_beside_them() -> str:
+            if not control:
+                net["north"].signal(signal.SIGSTOP)
+            for master in waiting:
+                master.send("POST", key_path("nora", "enc_keys"), LARGEST)
+            time.sleep(0.04)
+            outcome = bystander.call("carol", "enc_keys", LARGEST).outcome
+            print("the two got", Counter(master.read().outcome for master in waiting))
+            net["north"].signal(signal.SIGCONT)
+            return outcome
+
+        if (outcome := stalls.around(ask_beside_them, pause_s=3)) != "ok":
             yield f"the bystander got {outcome}"

@@ -8,6 +8,7 @@ import time
 from collections import Counter
 
 from bugs.rig import Devices, Faults, Key, bug, deploy, paced, pair, rekey
+from bugs.rig.stalls import Stalls
 
 
 @bug("S20", "fixed", seconds=43)
@@ -21,9 +22,10 @@ def stops_the_link(control: bool) -> Faults:
                 self.waiting = dict(list(self.waiting.items())[-self.capacity :])
             return keys
 
-    with deploy(pair(Small(40)), hosts=2) as net:
+    with Stalls() as stalls, deploy(pair(Small(40)), hosts=2) as net:
         alice, bob = net.client("alice"), net.client("bob")
         alice.issue("bob")
         time.sleep(10)
-        if set(seen := Counter(rekey(alice, bob, number=12) for _ in paced(4, 30))) != {"ok"}:
+        seen = Counter(stalls.around(lambda: rekey(alice, bob, number=12)) for _ in paced(4, 30))
+        if set(seen) != {"ok"}:
             yield f"rekeys got {dict(seen)}"

@@ -8,6 +8,7 @@ import time
 from collections import Counter
 
 from bugs.rig import Answer, Devices, Faults, Key, bug, deploy, paced, pair, rekey
+from bugs.rig.stalls import Stalls
 
 
 @bug("S39", "fixed", seconds=35)
@@ -24,8 +25,9 @@ def stops_the_link(control: bool) -> Faults:
             small = {"max_key_count": 100, "stored_key_count": len(self.waiting)}
             return 200, super().status(end)[1] | (small if end else {})
 
-    with deploy(pair(SmallFarEnd(40)), hosts=2) as net:
+    with Stalls() as stalls, deploy(pair(SmallFarEnd(40)), hosts=2) as net:
         alice, bob = net.client("alice"), net.client("bob")
         time.sleep(10)
-        if set(seen := Counter(rekey(alice, bob, number=12) for _ in paced(4, 20))) != {"ok"}:
+        seen = Counter(stalls.around(lambda: rekey(alice, bob, number=12)) for _ in paced(4, 20))
+        if set(seen) != {"ok"}:
             yield f"rekeys got {dict(seen)}, and {net['west'].total('link_intake'):.0f} bytes were taken in"
