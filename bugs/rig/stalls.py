@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
-from bugs.rig.tools import now, scratch
+from bugs.rig.tools import now, scratch, wait_for
 
 TICK_S = 0.01
 STALL_S = 0.05
@@ -72,13 +72,14 @@ class Stalls:
         before = taken()
         return lambda: max(after - then for after, then in zip(taken(), before))
 
-    def around(self, action: Callable[[], str], pause_s: float = 0) -> str:
+    def around(self, action: Callable[[], str], pause_s: float = STALL_S) -> str:
         """The outcome of one try, unless that ran out of time while a core was taken."""
         for _ in range(TRIES - 1):
             taken, outcome = self.stopwatch(), action()
             if not outcome.endswith(OUT_OF_TIME) or (seconds := taken()) < STALL_S:
                 return outcome
             print(f"# {outcome}, while the host took a core for {1000 * seconds:.0f} ms")
+            wait_for("the core", lambda: not any(lateness(RECORD.unpack(it)[0]) for it in self.records))
             time.sleep(pause_s)
         return action()
 
