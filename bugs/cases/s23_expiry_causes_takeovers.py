@@ -4,9 +4,10 @@ At a site with a standby, 100 pairs leave 3,584 keys each uncollected. The activ
 which gives them all one age. A further takeover would renew them all.
 """
 
+import os
 import time
 
-from bugs.rig import Faults, bug, diamond, stage, up, wait_for, within
+from bugs.rig import Faults, bug, diamond, now, stage, up, wait_for, within
 
 PAIRS, CALLS, LIFETIME_S = 100, 28, 40
 
@@ -27,6 +28,7 @@ def one_age_for_all() -> Faults:
                 last[master.app, slave] = master.issue(slave, number=128)[-1:]
             master.close()
         standby, active = sorted(west, key=lambda name: net[name].is_active())
+        expiry = now() + LIFETIME_S
         net.kill(active)
         wait_for("the takeover", net[standby].is_active)
         net.start(active)
@@ -36,7 +38,15 @@ def one_age_for_all() -> Faults:
         # The new active machine cannot tell that the stock was never issued. It counts that too, and keeps it longer.
         stock = backlog - PAIRS * CALLS * 128
         stage(stock < backlog / 20, f"{stock:.0f} keys were in stock")
-        within(LIFETIME_S + 30, lambda: total("takeovers") > takeovers or total("uncollected") <= stock)
+        # A host that takes a core from the active machine alone causes a takeover. So the two wait on one.
+        cores, until = sorted(os.sched_getaffinity(0)), now() + LIFETIME_S + 30
+        for name in west:
+            net[name].keep_to(cores[0])
+        time.sleep(max(0, expiry - 2 - now()))
+        for name in west:
+            net[name].keep_to(*cores)
+        stage(total("uncollected") >= backlog - stock, "keys expired while the two shared a core")
+        within(until - now(), lambda: total("takeovers") > takeovers or total("uncollected") <= stock)
         time.sleep(1)
         left, more = total("uncollected"), total("takeovers") - takeovers
         if left > stock or more:

@@ -114,6 +114,11 @@ class Machine:
                 os.sched_setaffinity(thread, [core])
                 os.sched_setscheduler(thread, os.SCHED_OTHER, os.sched_param(0))
 
+    def keep_to(self, *cores: int) -> None:
+        for thread in map(int, os.listdir(f"/proc/{self.pid}/task")):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread, cores)
+
     def monitor(self, path: str) -> tuple[int, str]:
         """The status is 0 if there was no answer."""
         try:
