@@ -1,7 +1,7 @@
 # A190: a revoked application is served across a cut that has healed
 
-**Closed.** A connection opens with a greeting: the sender's editions, and a checksum of what it has revoked. If the receiver lacks one of those editions and has another checksum, its calls for pairs with that node wait.
-They go on once it has the edition or the same revocations, and get `catching_up` after 150 ms. Partners pass greetings on, since each takes calls for the other.
+**Closed.** A connection opens with a greeting: the sender's editions, and a checksum of what it has revoked. If the receiver lacks one of those editions and has another checksum, no key leaves it for a pair with that node.
+Calls and replies go on once it has the edition or the same revocations, and get `catching_up` after 150 ms. Partners pass greetings on, since each takes calls for the other. [A2200](A2200.md) has the gaps that the first fix left.
 
 **Found by** a model [testing deltas and guarantees](../reviews/deltas-and-guarantees.md). Release 0.2.0 has the case of a whole edition too.
 
@@ -16,7 +16,7 @@ Behind a whole edition of 760 kB it got 182 in 13 s. Their slave's node knew of 
 | Waiting for any later edition | A takeover during a whole edition would stop pairs for 20 s, although that revoked nothing |
 | Holding back the other machine's messages | Votes and link key would wait too |
 
-**Limits.** Good pairs across the cut wait for as long as the revocations take. A call that was under way as the connection opened is not held. A revocation that is made while a connection is open spreads as before,
-and a machine that answers nothing for 5 s counts as cut off again.
+**Limits.** Good pairs across the cut wait for as long as the revocations take. A revocation that is made while a connection is open spreads as before.
+A machine that says nothing for 5 s counts as cut off again, until its next message.
 
 **Test.** `bugs/cases/a190_served_across_a_healed_cut.py`.

@@ -5,6 +5,7 @@ mod admin;
 mod catch_up;
 mod delivery;
 mod disk;
+mod greetings;
 mod keys;
 mod peers;
 mod revocation;

@@ -65,6 +65,10 @@ fn handshake_threads(applications: usize) -> usize {
     applications.div_ceil(PER_THREAD).min(3 * cores / 4)
 }
 
+fn catching_up() -> Response {
+    keybraid_etsi::response::error(adapter::api_error(Rejection::Refused(Refusal::CatchingUp)))
+}
+
 impl Api {
     pub fn new(
         (engine, refused): (EngineHandle, Arc<Refused>),
@@ -143,11 +147,16 @@ impl Api {
             Some("api" | "gateway" | "capabilities" | "key" | "entropy")
                 if self.awaits_edition() && !self.is_revoked_for_good(&caller) =>
             {
-                keybraid_etsi::response::error(adapter::api_error(Rejection::Refused(Refusal::CatchingUp)))
+                catching_up()
             }
-            Some("api") => etsi::serve(&self.keys, &caller, request).await,
+            Some("api") => {
+                let (before, response) = (self.config(), etsi::serve(&self.keys, &caller, request).await);
+                self.unless_revoked_since(&before, &caller, response)
+            }
             Some("capabilities" | "key" | "entropy") => {
-                Box::pin(skip::serve(&self.keys, &caller, request)).await
+                let (before, response) =
+                    (self.config(), Box::pin(skip::serve(&self.keys, &caller, request)).await);
+                self.unless_revoked_since(&before, &caller, response)
             }
             Some("gateway") => {
                 Box::pin(self.serve_errand(&caller, request)).await.unwrap_or_else(Response::from)
@@ -157,6 +166,13 @@ impl Api {
             }
             _ => HttpError::new(StatusCode::NOT_FOUND, "no such path").into(),
         }
+    }
+
+    /// A call may have waited for the very edition that revokes its certificate. Its connection is closed only afterwards.
+    fn unless_revoked_since(&self, before: &Arc<Loaded>, caller: &Identity, response: Response) -> Response {
+        let config = self.config();
+        let is_in_doubt = response.status.is_success() && !Arc::ptr_eq(before, &config);
+        if is_in_doubt && config.standing(caller) == Standing::Revoked { catching_up() } else { response }
     }
 
     fn is_revoked_for_good(&self, caller: &Identity) -> bool {

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use keybraid_core::{Denied, EndedWait, Input, Micros, Progress, Refusal, RequestId, RetryToken, Served};
+use keybraid_core::{
+    Denied, EndedWait, Input, Micros, NodeId, Progress, Refusal, RequestId, RetryToken, Served,
+};
 use keybraid_history::timings::Stage;
 
-use super::handle::{Caller, EngineHandle, Event, KeyRequest};
+use super::handle::{Answer, Caller, EngineHandle, Event, KeyRequest};
 use super::receipt::Receipt;
 use crate::timings::{Meter, stage_of};
 
@@ -14,9 +16,27 @@ struct Waiting {
     since: Micros,
     /// The time that it had spent at this machine by then.
     earlier: Micros,
-    collects: bool,
+    slave_node: Option<NodeId>,
     retry: Option<RetryToken>,
     caller: Caller,
+}
+
+/// An answer that has yet to leave the engine.
+pub(super) struct Reply {
+    /// When its call came to this machine.
+    pub came: Micros,
+    /// `None` if the caller is the slave.
+    slave_node: Option<NodeId>,
+    pub answer: Answer,
+    pub caller: Caller,
+}
+
+impl Reply {
+    /// Those at the other end of its keys.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let collected = self.answer.iter().filter(|_| self.slave_node.is_none()).flat_map(|it| &it.0.keys);
+        collected.filter_map(|(id, _)| Some(id.origin()?.0)).chain(self.slave_node)
+    }
 }
 
 #[derive(Default)]
@@ -40,9 +60,12 @@ impl Calls {
         }
         self.started += 1;
         let id = RequestId(self.started);
-        let retry = if let KeyRequest::Collect(request) = &call { request.retry } else { None };
+        let (slave_node, retry) = match &call {
+            KeyRequest::Issue(request) => (Some(request.slave_node), None),
+            KeyRequest::Collect(request) => (None, request.retry),
+        };
         self.waiting
-            .insert(id, Waiting { since: now, earlier: caller.stages.micros(), collects, retry, caller });
+            .insert(id, Waiting { since: now, earlier: caller.stages.micros(), slave_node, retry, caller });
         Some(match call {
             KeyRequest::Issue(request) => Input::Issue(id, request),
             KeyRequest::Collect(request) => Input::Collect(id, request),
@@ -67,11 +90,9 @@ impl Calls {
         engine: &EngineHandle,
         is_finalised: bool,
         has_partner: bool,
-    ) {
-        let Some(Waiting { since, earlier, collects, retry, mut caller }) = self.waiting.remove(&request)
-        else {
-            return;
-        };
+    ) -> Option<Reply> {
+        let Waiting { since, earlier, slave_node, retry, mut caller } = self.waiting.remove(&request)?;
+        let collects = slave_node.is_none();
         // A machine with no partner holds a call only while its node is starting.
         let outside = if has_partner { Stage::Partner } else { Stage::Takeover };
         caller.stages.fill_up(outside, earlier + now - since);
@@ -89,7 +110,7 @@ impl Calls {
             });
             (served, Some(receipt))
         });
-        caller.answer(answer);
+        Some(Reply { came: since.saturating_sub(earlier), slave_node, answer, caller })
     }
 
     pub fn is_idle(&self) -> bool {
@@ -103,7 +124,6 @@ mod tests {
     use keybraid_history::timings::Stages;
     use tokio::sync::oneshot;
 
-    use super::super::handle::Answer;
     use super::super::inbox;
     use super::*;
 
@@ -139,6 +159,11 @@ mod tests {
         )
     }
 
+    fn send(reply: Option<Reply>) {
+        let Reply { answer, caller, .. } = reply.unwrap();
+        caller.answer(answer);
+    }
+
     fn served() -> Result<Served, Denied> {
         Ok(Served { keys: vec![], single_path: false, possible_repeat: false })
     }
@@ -160,7 +185,7 @@ mod tests {
         let (_, mut answer) = collect(&mut calls, 5_000);
         let waits = [(1, WaitingFor::Commit, 60_000), (1 << 63, WaitingFor::Key, 9_000)];
         calls.note_waits(waits.into_iter().map(|(id, what, micros)| (RequestId(id), what, micros)), &meter);
-        calls.answer(67_000, RequestId(1), served(), &engine(inbox::channel().0), true, true);
+        send(calls.answer(67_000, RequestId(1), served(), &engine(inbox::channel().0), true, true));
         assert_eq!(answer.try_recv().unwrap().1.to_string(), "queue=1.0 commit=60.0 partner=2.0");
         assert_eq!(meter.whole_run().passed_on[&Stage::Key].sum_ms, 9.0);
     }
@@ -170,7 +195,7 @@ mod tests {
         let (sender, events) = inbox::channel();
         let mut calls = Calls::default();
         drop(collect(&mut calls, 0));
-        calls.answer(1, RequestId(1), served(), &engine(sender), true, false);
+        send(calls.answer(1, RequestId(1), served(), &engine(sender), true, false));
         let mut taken = Vec::new();
         events.take(&mut std::task::Context::from_waker(std::task::Waker::noop()), &mut taken, 1);
         assert!(matches!(taken.pop(), Some(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))));

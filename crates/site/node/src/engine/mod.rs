@@ -47,7 +47,7 @@ use stock::StockQueries;
 
 use crate::current::Current;
 use crate::entropy::SystemEntropy;
-use crate::peers::{PeerEvent, PeerEvents, Peers, Substream};
+use crate::peers::{Greeter, PeerEvent, PeerEvents, Peers, Substream};
 use crate::refused::Refused;
 
 /// The most that a turn takes from each queue. A peer that sends faster is held back by TCP.
@@ -92,6 +92,7 @@ pub struct Engine {
 pub struct Inlets {
     pub engine: EngineHandle,
     pub peer_events: PeerEvents,
+    pub greeter: Greeter,
     pub config: Current,
     pub role: watch::Receiver<Role>,
     pub refused: Arc<Refused>,
@@ -143,6 +144,7 @@ impl Engine {
             refused: Arc::default(),
             engine: handle.clone(),
             peer_events: peer_sender,
+            greeter: peers.greeter.clone(),
             config: current,
         };
         let calls = Calls::default();
@@ -204,6 +206,9 @@ impl Engine {
                 self.refused.note_stall(woke_at.into_std());
             }
             for event in peer_events.drain(..) {
+                if let PeerEvent::Message { from, .. } = &event {
+                    self.inquiries.greetings.on_heard(now.micros, &mut self.peers, from.machine);
+                }
                 match self.peers.handle(event) {
                     Some(MachineEvent::Message { from, bytes })
                         if let Some(Ok(message)) = Packet::editions_message(&bytes) =>
@@ -365,6 +370,7 @@ impl Engine {
     fn follow_role(&mut self) {
         let (role, incarnation) = (self.machine.role(), self.machine.incarnation());
         let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        self.inquiries.greetings.is_active = role == Role::Active;
         if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
             self.note_role(role, incarnation.is_some() && !has_started);
         }
@@ -438,7 +444,12 @@ impl Engine {
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => {
                 let is_finalised = self.config.borrow().core.topology.allows(keybraid_core::wire::AFTER_0_4);
-                self.calls.answer(now, request, reply, &self.handle, is_finalised, self.has_partner())
+                let has_partner = self.has_partner();
+                if let Some(reply) =
+                    self.calls.answer(now, request, reply, &self.handle, is_finalised, has_partner)
+                {
+                    self.inquiries.greetings.send(&self.config.borrow(), &mut self.peers, reply);
+                }
             }
             Output::Alarm(alarm, raised) => {
                 if raised && alarm.kind == AlarmKind::RolledBack {

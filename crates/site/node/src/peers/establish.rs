@@ -18,11 +18,11 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::connection::{self, Drain};
+use super::greeting::Greeter;
 use super::names::Names;
 use super::stamps::Stamps;
 use super::{PeerEvent, PeerEvents};
-use crate::current::Current;
-use crate::framing::{PING_PROTOCOL, UPGRADED_PROTOCOL, agree_within};
+use crate::framing::{PING_PROTOCOL, UPGRADED_PROTOCOL, agree_within, push_frame};
 use crate::logging::{Throttle, explain};
 use crate::timings::Meter;
 
@@ -52,21 +52,21 @@ pub async fn dial(
     not_before: Option<Instant>,
     drain: Drain,
     names: Names,
-    config: Current,
+    greeter: Greeter,
     events: PeerEvents,
     meter: Meter,
 ) {
     if let Some(time) = not_before.filter(|time| *time > Instant::now()) {
         sleep_until(time).await;
     }
-    let stamps = Stamps::new(Some(config.clone()), meter);
-    let config = config.borrow().clone();
+    let stamps = Stamps::new(Some(greeter.config.clone()), meter);
+    let config = greeter.config.borrow().clone();
     // Boxed, so that an open connection's task does not keep room for a handshake.
     let (error, retry_after) = match connect(&config, &names, peer).await {
         Err(error) => (error, RETRY_UNREACHABLE),
         Ok(socket) => {
-            match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None, Some(&drain))))
-                .await
+            let opening = Opening { greeter: Some(&greeter), drain: Some(&drain) };
+            match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None, opening))).await
             {
                 Ok((stream, _, identity)) => {
                     return connection::run(stream, peer, identity, drain, true, events, stamps).await;
@@ -80,7 +80,7 @@ pub async fn dial(
 
 pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> Result<Stream> {
     let socket = connect(&config, &Names::default(), peer).await?;
-    let handshake = handshake_out(socket, config, peer, Some(protocol), None);
+    let handshake = handshake_out(socket, config, peer, Some(protocol), Opening::default());
     let (stream, ..) = within(HANDSHAKE_LIMIT, handshake).await?;
     ensure!(protocol_of(&stream).is_some(), "it does not speak {}", protocol.escape_ascii());
     Ok(stream)
@@ -98,7 +98,8 @@ pub enum Found {
 pub async fn probe(config: Arc<Loaded>, peer: MachineId) -> Found {
     let look = async {
         let socket = connect(&config, &Names::default(), peer).await.ok()?;
-        let greeted = handshake_out(socket, config.clone(), peer, Some(UPGRADED_PROTOCOL), None).await;
+        let greeted =
+            handshake_out(socket, config.clone(), peer, Some(UPGRADED_PROTOCOL), Opening::default()).await;
         Some(greeted.map_or(Found::Unwilling, |_| Found::Upgraded))
     };
     timeout(HANDSHAKE_LIMIT, look).await.ok().flatten().unwrap_or(Found::Nothing)
@@ -112,20 +113,20 @@ pub async fn within<T>(limit: Duration, exchange: impl Future<Output = Result<T>
 pub async fn accept_peers(
     listener: TcpListener,
     handshakes: usize,
-    config: Current,
+    greeter: Greeter,
     events: PeerEvents,
     others: [Callers; 5],
     audit: AuditReader,
     meter: Meter,
 ) {
     let reception =
-        Reception { config, events, others, audit, meter, log: Arc::default(), inside: Handle::current() };
+        Reception { greeter, events, others, audit, meter, log: Arc::default(), inside: Handle::current() };
     Door { handshakes, patience: HANDSHAKE_LIMIT, threads: 1 }.open(listener, reception).await;
 }
 
 #[derive(Clone)]
 struct Reception {
-    config: Current,
+    greeter: Greeter,
     events: PeerEvents,
     others: [Callers; 5],
     audit: AuditReader,
@@ -136,7 +137,7 @@ struct Reception {
 
 impl Host for Reception {
     fn tls(&self) -> Arc<ServerConfig> {
-        let mut tls = self.config.borrow().peer_tls.clone();
+        let mut tls = self.greeter.config.borrow().peer_tls.clone();
         let names = self.others.iter().map(|(name, _)| *name).chain([PING_PROTOCOL, UPGRADED_PROTOCOL]);
         Arc::make_mut(&mut tls).alpn_protocols.extend(names.map(Vec::from));
         tls
@@ -152,11 +153,12 @@ impl Host for Reception {
 
 impl Reception {
     async fn serve(self, address: SocketAddr, stream: Stream) {
-        let config = self.config.borrow().clone();
+        let config = self.greeter.config.borrow().clone();
+        let opening = Opening { greeter: Some(&self.greeter), drain: None };
         let own_node = config.core.id;
         let greeting = async move {
             tune(&stream.get_ref().0.0)?;
-            greet(stream, &config, None).await
+            greet(stream, &config, opening).await
         };
         match Box::pin(within(HANDSHAKE_LIMIT, greeting)).await {
             Ok((stream, ..)) if protocol_of(&stream) == Some(PING_PROTOCOL) => {
@@ -171,7 +173,7 @@ impl Reception {
             }
             Ok((stream, peer, identity)) => {
                 let drain = Drain::new(peer.node == own_node);
-                let stamps = Stamps::new(Some(self.config), self.meter);
+                let stamps = Stamps::new(Some(self.greeter.config), self.meter);
                 connection::run(stream, peer, identity, drain, false, self.events, stamps).await;
             }
             Err(error) => self.refuse(address, &error),
@@ -215,7 +217,7 @@ async fn handshake_out(
     config: Arc<Loaded>,
     peer: MachineId,
     protocol: Option<&[u8]>,
-    drain: Option<&Drain>,
+    opening: Opening<'_>,
 ) -> Result<Established> {
     tune(&socket)?;
     if protocol.is_some() {
@@ -228,16 +230,31 @@ async fn handshake_out(
     let connector = TlsConnector::from(tls);
     // The certificate is checked against the node's name, so the host's does not matter.
     let host = ServerName::from(socket.peer_addr()?.ip());
-    greet(keybraid_tls::handshake(connector.connect(host, Socket(socket))).await?.into(), &config, drain)
+    greet(keybraid_tls::handshake(connector.connect(host, Socket(socket))).await?.into(), &config, opening)
         .await
 }
 
-async fn greet(mut stream: Stream, config: &Loaded, drain: Option<&Drain>) -> Result<Established> {
+/// What goes with the protocol versions on a connection for the core's messages.
+#[derive(Default)]
+struct Opening<'a> {
+    /// Its greeting goes first, so that no message is heard from a machine whose revocations are unknown.
+    greeter: Option<&'a Greeter>,
+    drain: Option<&'a Drain>,
+}
+
+async fn greet(
+    mut stream: Stream,
+    config: &Loaded,
+    Opening { greeter, drain }: Opening<'_>,
+) -> Result<Established> {
     let identity = Identity::of_peer(stream.get_ref().1)?;
     let peer = config.admit_node(&identity)?;
     if protocol_of(&stream).is_none() {
         let first = drain.map(Drain::take_first).unwrap_or_default();
-        let agreed = agree_within(config.formats.protocols(), &mut stream, &first).await;
+        let mut frames = Vec::new();
+        greeter.inspect(|greeter| push_frame(&mut frames, &greeter.greeting()));
+        frames.extend(&first);
+        let agreed = agree_within(config.formats.protocols(), &mut stream, &frames).await;
         agreed
             .inspect_err(|_| drain.into_iter().for_each(|drain| drain.put_back(first.clone())))
             .with_context(|| format!("greeting {:?}", config.machine_name(peer)))?;

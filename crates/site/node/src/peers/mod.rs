@@ -4,6 +4,7 @@
 mod ahead;
 mod connection;
 mod establish;
+mod greeting;
 mod json;
 mod names;
 mod ping;
@@ -23,6 +24,7 @@ pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Drain, Outbox};
 pub use establish::{Found, Stream, accept_peers, dial_for, probe, within};
+pub use greeting::Greeter;
 pub use json::{STALL_LIMIT, receive, receive_rest, send, send_rest};
 use names::Names;
 pub use ping::{Pinged, ping};
@@ -76,6 +78,7 @@ struct Peer {
 }
 
 pub struct Peers {
+    pub greeter: Greeter,
     peers: HashMap<MachineId, Peer>,
     config: Current,
     events: PeerEvents,
@@ -94,6 +97,7 @@ impl Peers {
             {}
         });
         Self {
+            greeter: Greeter::new(config.clone()),
             peers: HashMap::new(),
             config,
             events,
@@ -119,6 +123,18 @@ impl Peers {
 
     pub fn is_connected(&self, machine: MachineId) -> bool {
         self.peers.get(&machine).is_some_and(|peer| !peer.connections.is_empty())
+    }
+
+    /// Whether anything has come since one of its connections opened. A greeting comes first.
+    pub fn has_greeted(&self, machine: MachineId) -> bool {
+        self.peers
+            .get(&machine)
+            .is_some_and(|peer| peer.connections.iter().any(|it| peer.heard_at >= Some(it.opened)))
+    }
+
+    /// Dials, unless a connection is open.
+    pub fn connect(&mut self, machine: MachineId) {
+        self.outbox(machine).keep_open();
     }
 
     pub fn connected(&self) -> impl Iterator<Item = MachineId> {
@@ -148,6 +164,12 @@ impl Peers {
         }
     }
 
+    /// On every open connection, so that it comes before whatever is sent later. It does not dial.
+    pub fn send_on_each(&self, to: MachineId, message: &[u8]) {
+        let connections = self.peers.get(&to).into_iter().flat_map(|peer| &peer.connections);
+        connections.for_each(|open| open.outbox.push(message));
+    }
+
     /// Dials if there is no connection.
     fn outbox(&mut self, to: MachineId) -> &Outbox {
         let peer = self.peers.entry(to).or_default();
@@ -157,13 +179,13 @@ impl Peers {
         peer.dialling.get_or_insert_with(|| {
             let drain = Drain::new(to.node == self.config.borrow().core.id);
             let outbox = drain.outbox();
-            let (config, events) = (self.config.clone(), self.events.clone());
+            let (greeter, events) = (self.greeter.clone(), self.events.clone());
             tokio::spawn(establish::dial(
                 to,
                 peer.dial_not_before,
                 drain,
                 self.names.clone(),
-                config,
+                greeter,
                 events,
                 self.meter.clone(),
             ));
@@ -175,7 +197,7 @@ impl Peers {
     pub fn handle(&mut self, event: PeerEvent) -> Option<Event> {
         match event {
             PeerEvent::Wanted(peer) => {
-                self.outbox(peer).keep_open();
+                self.connect(peer);
                 None
             }
             PeerEvent::Sweep(since, now) => {
