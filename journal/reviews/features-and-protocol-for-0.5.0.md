@@ -40,7 +40,7 @@ Every run showed [C17](../bugs/C17.md), which the clients provoke. Beside that a
 - Keys withheld, and paths that did not add up, in two runs. `evacuate` had moved applications that a node served as their recovery node, to where the clients did not look.
 - Handshakes that were closed while a token hung, and alarms at the end. Those that were looked at were `trail-gap`, which lasts two minutes after an old disk.
 - A pair across a gateway that went unserved with slow syncs, which fits [P530](../bugs/P530.md).
-- In two runs of 16 machines on two cores, pairs across the gateway stayed refused after the faults, and one read key came again, marked. One of those was repeated on eight cores, and served every pair. Neither was traced.
+- In two runs of 16 machines on two cores, pairs across the gateway stayed refused after the faults, and one read key came again, marked. One of those was repeated on eight cores, and served every pair. Later runs of that plan put the refusals down to [P2201](../bugs/P2201.md). The repeat was not traced.
 
 ## By hand
 
