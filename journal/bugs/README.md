@@ -399,6 +399,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1580](A1580.md): a `pkcs11:` URI was read as a path, and printed with its PIN
 - [A1746](A1746.md): a stopped gateway retires with voids owed, after a `restrict`
 - [A1960](A1960.md): a machine whose key's token is away heard of no revocation, and served revoked applications over open connections
+- [A2200](A2200.md): a revoked application gets a key as a cut heals
 
 ## Wrong answers
 
@@ -950,6 +951,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1400](P1400.md): a planned hand-over stopped pairs within a site that use tokens
 - [P1542](P1542.md): a local shortage left its worst pair of sites just under 80% of a fair share
 - [P2040](P2040.md) (**open**): a cut that spreads from peer to peer can cost a covered site a rekey
+- [P2201](P2201.md) (**open**): past its capacity, a gateway serves few rekeys in time
 
 ## Checks that judge wrongly
 
