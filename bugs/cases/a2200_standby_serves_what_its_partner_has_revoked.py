@@ -8,7 +8,18 @@ import json
 import socket
 from dataclasses import replace
 
-from bugs.rig import Background, Faults, bug, bundle, now, rekey, ring, stage, tally, wait_for
+from bugs.rig import (
+    Background,
+    Faults,
+    bug,
+    bundle,
+    now,
+    rekey,
+    ring,
+    stage,
+    tally,
+    wait_for,
+)
 from bugs.rig.certificates import large_crl
 from bugs.rig.lines import HALF_A_MEGABIT, Lines
 
