@@ -40,6 +40,8 @@ pub struct Outbound {
     pub accept: SocketAddr,
     pub peer: String,
     pub connect: Address,
+    /// Asks only for keys that no one relay learns any of. It is off since they take about twice the link key, and are
+    /// refused without two whole paths. Turn it on where a relay is not trusted. See `journal/decisions/long-runs.md`.
     #[serde(default)]
     pub shielded: bool,
     pub cert: Option<PathBuf>,

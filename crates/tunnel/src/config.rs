@@ -51,6 +51,8 @@ pub struct Tunnel {
     pub peer: String,
     /// The end that has this is the master.
     pub connect: Option<String>,
+    /// Asks only for keys that no one relay learns any of. It is off since they take about twice the link key, and are
+    /// refused without two whole paths. Turn it on where a relay is not trusted. See `journal/decisions/long-runs.md`.
     #[serde(default)]
     pub shielded: bool,
     /// Turn it off only for rules of your own. Traffic otherwise leaves in clear while the device is down, and only a

@@ -58,6 +58,8 @@ enum Action {
         #[arg(long, default_value_t = 256)]
         bits: u32,
         /// Only keys that no single relay can learn
+        // It is off since they take about twice the link key, and are refused without two whole paths. Turn it on
+        // where a relay is not trusted. See journal/decisions/long-runs.md.
         #[arg(long)]
         shielded: bool,
     },

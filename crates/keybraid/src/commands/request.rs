@@ -38,10 +38,15 @@ pub struct Args {
     key: Option<PathBuf>,
 
     /// Make an RSA key of 3,072 bits, not a P-256 one
+    // It gains only the consent of a CA or device that takes nothing else, so turn it on for those. It is off since a
+    // handshake then takes 1.1 to 1.8 ms, in place of 0.3. See journal/decisions/keys-in-an-hsm.md.
     #[arg(long)]
     rsa: bool,
 
     /// Make a post-quantum ML-DSA-65 key, in a file
+    // A quantum computer cannot forge its signatures. It is off since every caller then needs TLS 1.3 with ML-DSA, and
+    // no token can hold it. Turn it on once all callers have that, under a CA with such a key. Its cost was not
+    // measured. See journal/reviews/last-check-scripts-0.5.0.md.
     #[arg(long, conflicts_with = "rsa")]
     ml_dsa: bool,
 }

@@ -29,6 +29,8 @@ pub struct Args {
     data: Option<PathBuf>,
 
     /// Wrap the key and the masks with this AES key in a token, which is made if need be [default: as they are now]
+    // A copy of the machine's files then opens nothing without the token. It is off since it takes an HSM, which must
+    // answer when the node starts. Turn it on wherever there is one. See journal/decisions/changing-the-storage-key.md.
     #[arg(long, value_name = "URI")]
     wrap: Option<String>,
 

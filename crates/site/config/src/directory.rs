@@ -56,7 +56,7 @@ pub struct Application {
     pub accept_single_path: bool,
     /// It may ask for keys of under 128 bits, which saves link key in proportion; that was not measured. It is off
     /// since such a size is far more often one given in bytes by mistake. Turn it on for an application that means it.
-    /// No journal entry covers it.
+    /// See `journal/reviews/last-check-scripts-0.5.0.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub short_keys: bool,
     /// The most key that it may ask for as a master.

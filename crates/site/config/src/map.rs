@@ -45,6 +45,7 @@ pub struct NetworkMap {
     pub only_auditor_keys: BTreeMap<String, BTreeSet<Fingerprint>>,
     /// With it, no one operator can change the network or pose as a holder. It is off since it takes three operators,
     /// and holders who make their own keys. Turn it on where no one person may be trusted with keys.
+    /// See `journal/decisions/approvals.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub approvals: Option<Approvals>,
 }
