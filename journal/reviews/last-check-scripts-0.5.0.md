@@ -18,8 +18,9 @@ A model that wrote none of the code did this.
 
 No switch or constant disables a speed-up, apart from `--crowded` and `synchronous`. Designs that lost are patches in [`unfinished/`](../unfinished), and the journal names each.
 
-Two have no journal entry of their own, and neither was measured:
+Three have no journal entry of their own, and none was measured:
 
+- `synchronous` saves a request for each call to a peer. It is off since the standard makes it optional.
 - `short_keys` saves link key in proportion. It is off since a size under 128 bits is usually one given in bytes by mistake.
 - `--ml-dsa` gives signatures that a quantum computer cannot forge. It is off since every caller then needs TLS 1.3 with ML-DSA.
 

@@ -44,7 +44,7 @@ pub struct PeerSettings {
     pub version_4_ids: bool,
     /// Sends no callback address, which saves a request for each call; the gain was not measured. It is off since the
     /// standard makes it optional. Turn it on for a peer that has it and cannot call back.
-    /// See `journal/decisions/gateway.md`.
+    /// See `journal/reviews/last-check-scripts-0.5.0.md`.
     #[serde(default)]
     pub synchronous: bool,
     /// How many IDs it may send or void in a second. This bounds what is stored for it.
