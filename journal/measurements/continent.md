@@ -59,6 +59,37 @@ edition in ten minutes, so [P195](../bugs/P195.md) was not met. Both builds had 
 **The question.** Since that run, takeovers and the order of commits have been redesigned, and Tidewater's takeovers miss almost nothing on one quiet machine. Do the same sixty hosts still miss 0.70% of local rekeys?
 The network still does not fit on one machine.
 
+One run, of seed 4 at `89a8fba2`, with the long run's hosts, regions, kills and changes. **It was worse.** 0.4.0 did not run beside it, so the hosts' share in that is not known.
+
+| | At `b2555a8c` | Now |
+|---|---|---|
+| Keys wrong, reused or lost | 0 | 0 of 6.55 million |
+| Calls that a generator saw go unanswered for 1 s | Not recorded | **302** |
+| Local rekeys missed | 0.70% | **4.09%**: 265,307 of 6,486,466 |
+| Where under 10% of CPU was stolen from each of their five machines; 10% to 20% | 0.09%; 0.12% | **3.5%; 4.3%** |
+| Far rekeys missed | 8.9% | **15.9%**: 10,723 of 67,292 |
+| Median wait | 25 ms | 26 ms |
+| A machine's CPU in use or stolen: median, most | 40%, 64% | 48%, 64% |
+| Stolen alone | 10%, 31% | 8%, 18% |
+| Seconds in which some sleep, sync or echo took 60 ms | 385 | 584 |
+| Times that a machine became active, for 600 kills | 747 | **1,965** |
+| Changes saved, of 12,000 | | **About 865**, so revocations were not timed |
+
+| Seconds | The operator | Local rekeys missed | Unanswered calls | Cores in user code, of 480 |
+|---|---|---|---|---|
+| 0 to 20 | Enrols | 2.5%, with the pairs' first rekeys | 0 | 79 |
+| 20 to 44 | Also revokes and moves | **14.8%** | 292, with the next row | 165 |
+| 44 to 96 | Has stalled, but still sends revocations ahead | **24.6%** | | 197 |
+| 96 to 558 | Sends nothing | 1.39% | 10 | 64 |
+
+- **A revocation that goes ahead costs every machine about 11 ms of CPU.** That was measured afterwards on one node of this network, with 66 of them, and a delta cost about 7. A revocation goes ahead once it has waited 400 ms, and across these regions a batch takes that long.
+  The 30 machines of a host then all work at the same instant. A machine with cores of its own would hardly notice.
+- **`admin batch` saved nothing from 44 s until 559 s, and then failed.** From 94 s its queue of 1,000 lines was full, so it read no further revocation. The script lost its message.
+  The likely cause, by reading, is in `Operator::survey`. It asks each machine that shows an unknown edition for that, one after another, and does not count revocations sent ahead as known. Each machine had a newer one by its turn. That would be 1,778 calls of 0.29 s. It has not been staged.
+- **With no changes it still missed twice as much as before.** The echo between hosts took 60 ms in 7% of a host's seconds then, and a partner gives up after about 70. Standbys were dropped or took over all through the run. Why more often than before was not traced.
+
+The run cost 122 core-hours.
+
 ## What went wrong
 
 - The trial was sized from 64 processes on four cores, which took 0.05 cores each. That held, but left out the tunnel, the generators and stolen time. Doubling the cores did not lower the stolen share.
