@@ -1,14 +1,14 @@
 //! An account's keys, in the order of their IDs. They are found by their serials, a [page](super::pages) at a time.
 //!
 //! Most are only kept, for a retry or a slave that is late. So a page that nobody has looked at for some seconds is
-//! **packed** into its encoding, which takes a third of the memory. Any look unpacks it.
+//! **packed** into its encoding, which takes a third of the memory. Any look at a key unpacks it.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::{Add, Bound, RangeBounds, Sub};
 use std::sync::Arc;
 
-use super::pages::{self, Keys, Packed};
+use super::pages::{self, Keys, Packed, Standing};
 use super::{ByName, HeldKey};
 use crate::{KeyId, Secret};
 
@@ -156,6 +156,14 @@ impl Entries {
         keys.filter(move |(id, _)| ids.contains(id)).map(|(id, held)| (id, &**held))
     }
 
+    /// From the newest key up to `last` downwards. It is no look, so that a walk through every page unpacks none.
+    pub fn standings_down_from(&self, last: KeyId) -> impl Iterator<Item = (KeyId, Standing)> {
+        let pages = self.numbers.range(..=number_of(last)).rev().map(|number| &self.pages[number]);
+        pages
+            .flat_map(|page| page.standings().into_iter().rev())
+            .filter(move |(id, _)| *id <= last && *id > KeyId::default())
+    }
+
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&KeyId, &HeldKey)> {
         self.range(..)
     }
@@ -211,6 +219,13 @@ impl Entries {
 }
 
 impl Page {
+    fn standings(&self) -> Vec<(KeyId, Standing)> {
+        match self.keys.get() {
+            Some(keys) => keys.iter().map(|(id, held)| (*id, Standing::of(&held.stored))).collect(),
+            None => self.packed.as_ref().expect("a page is packed or has its keys").standings(),
+        }
+    }
+
     fn change(&mut self, number: u64, unpacked: &RefCell<BTreeSet<u64>>) -> &mut Keys {
         self.look(number, unpacked);
         self.packed = None;

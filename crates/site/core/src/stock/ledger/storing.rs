@@ -102,6 +102,19 @@ mod tests {
         entries.map(|(id, held)| (*id, crate::encoding::encode_secret(&held.stored))).collect()
     }
 
+    /// Each key's own, at both ends.
+    fn sums(ledger: &mut Ledger) -> [Vec<u128>; 2] {
+        let account = ledger.account(STOCK);
+        [true, false].map(|is_source| {
+            let mut sums = super::super::Sums::new(account);
+            while !sums.is_whole() {
+                sums.extend(account, is_source, 50);
+            }
+            assert_eq!(sums.count(&(0..u64::MAX)), account.entries.len());
+            (0..account.end()).map(|serial| sums.sum(&(serial..serial + 1))).collect()
+        })
+    }
+
     fn reload(env: &mut Env, disk: &Disk) -> Ledger {
         Preload::default().take(env.me(), disk).unwrap()
     }
@@ -169,6 +182,8 @@ mod tests {
         let before = keys(&ledger);
         (0..25).for_each(|tick| ledger.pack_idle_pages(tick * 200 * crate::MILLISECOND, Some(&disk)));
         assert_eq!(disk.values().filter(|page| std::sync::Arc::strong_count(page) == 2).count(), 10);
+        sums(&mut ledger);
+        assert!((0..25).all(|_| ledger.account(STOCK).entries.age().is_empty()), "a comparison unpacks none");
         assert_eq!(keys(&ledger), before);
     }
 
@@ -204,11 +219,12 @@ mod tests {
                             let entries = ledger.accounts.values().flat_map(|account| account.entries.values());
                             (keys(ledger), crate::encoding::encode(&Vec::from_iter(entries.map(HeldKey::unstored))))
                         };
-                        let before = held(&ledger);
+                        let (before, unpacked_sums) = (held(&ledger), sums(&mut ledger));
                         for _ in 0..20 {
                             env.now += crate::SECOND;
                             ledger.pack_idle_pages(env.now, Some(&disk).filter(|_| number % 2 == 0));
                         }
+                        prop_assert_eq!(unpacked_sums, sums(&mut ledger));
                         prop_assert_eq!(before, held(&ledger));
                     }
                     9.. => {

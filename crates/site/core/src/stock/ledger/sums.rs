@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use sha2::{Digest, Sha256};
 
-use super::{Account, StoredKey};
+use super::Account;
+use super::pages::Standing;
+use crate::KeyId;
 use crate::wire::Sum;
 
 /// A range is split into this many at most, each with so many keys at least.
@@ -38,16 +40,17 @@ impl Sums {
 
     /// Adds up to `most` keys, and returns how many.
     pub fn extend(&mut self, account: &Account, is_source: bool, most: usize) -> usize {
-        let mut keys = account.in_range(0..self.pending_below).rev();
+        let mut keys =
+            account.entries.standings_down_from(KeyId::before(self.pending_below.min(account.end())));
         for added in 0..most {
-            let Some((id, held)) = keys.next() else {
+            let Some((id, standing)) = keys.next() else {
                 self.pending_below = 0;
                 return added;
             };
             let before = self.total(self.serials.len());
             self.pending_below = id.serial();
             self.serials.push(id.serial());
-            self.totals.push(before.wrapping_add(digest(id.serial(), &held.stored, is_source)));
+            self.totals.push(before.wrapping_add(digest(id.serial(), &standing, is_source)));
         }
         most
     }
@@ -81,18 +84,15 @@ impl Sums {
 }
 
 /// The same at both ends only if neither has anything to tell the other of this key.
-fn digest(serial: u64, stored: &StoredKey, is_source: bool) -> u128 {
-    let is_delivered =
-        if is_source { stored.stage.is_handed_over() } else { stored.stage.may_be_delivered() };
-    let has_owner = is_delivered || stored.issued.is_some();
+fn digest(serial: u64, Standing { stage, is_issued, is_whole }: &Standing, is_source: bool) -> u128 {
+    let is_delivered = if is_source { stage.is_handed_over() } else { stage.may_be_delivered() };
+    let has_owner = is_delivered || *is_issued;
     // A key that both ends lack is news to each.
-    let lacking_end = if stored.key.is_some() { 0 } else { 1 + u8::from(is_source) };
+    let lacking_end = if *is_whole { 0 } else { 1 + u8::from(is_source) };
     let mut hash = Sha256::new_with_prefix(serial.to_le_bytes());
     hash.update([is_delivered.into(), has_owner.into(), lacking_end]);
     // The two ends may have heard of the tokens in different orders.
-    hash.update(
-        stored.stage.tokens().iter().fold(0, |all, token| all ^ u128::from_le_bytes(*token)).to_le_bytes(),
-    );
-    hash.update([stored.stage.tokens().len() as u8]);
+    hash.update(stage.tokens().iter().fold(0, |all, token| all ^ u128::from_le_bytes(*token)).to_le_bytes());
+    hash.update([stage.tokens().len() as u8]);
     u128::from_le_bytes(*hash.finalize().first_chunk().expect("SHA-256 gives 32 bytes"))
 }

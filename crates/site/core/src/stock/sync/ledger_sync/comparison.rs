@@ -25,7 +25,7 @@ const ROUND_TRIP_PER_MESSAGE: Micros = 8 * MILLISECOND;
 const MAX_UNCHECKED: usize = 1 << 16;
 /// To finish a key, or to owe it, costs as much as to look at this many.
 const COST_OF_CHANGE: usize = 4;
-/// So does its digest, since its page must be unpacked.
+/// So does its digest, since its page must be decoded.
 const COST_OF_SUM: usize = 4;
 
 /// A range in which the other end has only these keys.
