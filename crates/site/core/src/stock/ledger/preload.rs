@@ -18,7 +18,7 @@ const KEYS_PER_STEP: usize = 1024;
 const STEP_SPACING: Micros = 3 * MILLISECOND;
 const LEFT_ALONE: Micros = SECOND;
 /// A takeover loads those that are left. So once there are this many, they are left alone only for that long.
-const MANY_PAGES: (usize, Micros) = (128, 50 * MILLISECOND);
+const MANY_PAGES: (usize, Micros) = (16, 50 * MILLISECOND);
 
 type Page = (StockId, u64);
 

@@ -18,8 +18,10 @@ use crate::{MILLISECOND, Micros, SECOND};
 
 /// By then a source has heard of most readings, so one rewrite has those too.
 const REWRITE_AFTER: Micros = 2 * SECOND;
-/// A takeover has about this many to load at most.
+/// A start has about this many to load at most.
 const LINES_KEPT: u64 = 8192;
+/// A standby loads them only as it takes over, at 3 µs each, while calls wait.
+const LINES_KEPT_WITH_STANDBY: u64 = 2048;
 /// No turn rewrites more, so that no commit has a whole backlog's pages.
 const PAGES_PER_STEP: usize = 16;
 
@@ -165,9 +167,9 @@ impl Storage {
         self.changed.sort_unstable();
         self.changed.dedup();
         self.lines += self.changed.len() as u64;
+        let kept = if env.tenure.has_standby() { LINES_KEPT_WITH_STANDBY } else { LINES_KEPT };
         for run in self.changed.chunk_by(|a, b| (a.0, page_of(a.1)) == (b.0, page_of(b.1))) {
-            let (page, due) =
-                ((run[0].0, page_of(run[0].1)), (env.now + REWRITE_AFTER, self.lines + LINES_KEPT));
+            let (page, due) = ((run[0].0, page_of(run[0].1)), (env.now + REWRITE_AFTER, self.lines + kept));
             if self.stale.insert(page) {
                 self.in_turn.push_back(Stale { page, due, log: self.logs.end });
             }
