@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Source;
 use super::ready::ReadyKeys;
 use super::second_path::patience_ends;
 use super::supply::{Need, TRY_RELAY_AGAIN_AFTER};
+use super::{LONG_QUEUE, Source};
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::policy::DEFAULT_KEY_BYTES;
@@ -37,7 +37,7 @@ impl Source {
     /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
     /// nothing is coming for.
     pub(super) fn provide_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
-        if is_in_step {
+        if is_in_step && self.ready.bytes() > 0 {
             self.renumber_for_waiting(cx, shared);
         }
         let mut lacking = self.bind_for_waiting(cx, shared, is_in_step);
@@ -47,8 +47,9 @@ impl Source {
             lacking = self.bind_for_waiting(cx, shared, is_in_step);
         }
         let mut expected = self.supply.expected(cx.env, shared);
-        let waiting = std::mem::take(&mut self.waiting);
-        for (((order, rank), keys), outcome) in waiting.into_iter().zip(lacking).zip(outcomes) {
+        let mut place = 0;
+        for (keys, outcome) in lacking.into_iter().zip(outcomes) {
+            let (order, _) = &self.waiting[place];
             let bytes = keys * order.request.key_bytes;
             // Keys that were bound under a secret which the destination has lost are no use.
             let is_unprovided = bytes > expected || shared.lacks_secret(cx.env.now);
@@ -89,11 +90,12 @@ impl Source {
                         let between_bursts_s = cx.carrier.levels().longest_period() as f32 / SECOND as f32;
                         self.fairness.on_lasting_shortage(cx.env.now, tuning.light_s + between_bursts_s);
                     }
-                    self.refuse(cx.env, cx.common, (order, rank), refusal)
+                    let waiting = self.waiting.remove(place).expect("it has just been looked at");
+                    self.refuse(cx.env, cx.common, waiting, refusal)
                 }
                 None => {
                     expected = expected.saturating_sub(bytes);
-                    self.waiting.push_back((order, rank));
+                    place += 1;
                 }
             }
         }
@@ -237,28 +239,38 @@ impl Source {
         let keeps_single_path = self.keeps_single_path(cx.env.now, shared);
         let mut unclaimed_by_size = BTreeMap::new();
         let mut sizes_kept = BTreeSet::new();
+        // Each bind rewrites its page at both nodes. So in a long queue, like requests that follow each other share one.
+        let shares_binds = self.waiting.len() >= LONG_QUEUE;
+        let (mut gathered, mut last_kind) = (Vec::new(), (0, false));
+        let mut bind = |ready: &mut ReadyKeys, cx: &mut Context, key_bytes, keys: Vec<_>| {
+            if !keys.is_empty() {
+                ready.bind(cx.env, cx.common, shared, key_bytes, keys);
+            }
+        };
         let provide = |(Order { request, .. }, rank): &(Order, _)| {
             // The first that must leave keys asks for those too.
             let kept = self.fairness.kept_from(cx.env.now, *rank, request.key_bytes);
             let is_first = kept > 0 && sizes_kept.insert(request.key_bytes);
             let count = request.count + if is_first { kept } else { 0 };
             let is_picky = request.refuse_single_path && keeps_single_path;
-            let unclaimed =
-                unclaimed_by_size.entry((request.key_bytes, is_picky)).or_insert_with(|| match is_picky {
-                    true => {
-                        self.ready.count(request.key_bytes) - self.ready.count_on_one_path(request.key_bytes)
-                    }
-                    false => self.ready.count(request.key_bytes),
-                });
+            let kind = (request.key_bytes, is_picky);
+            if !shares_binds || kind != last_kind || gathered.len() as u32 + count > BATCH {
+                bind(&mut self.ready, cx, last_kind.0, std::mem::take(&mut gathered));
+            }
+            last_kind = kind;
+            let unclaimed = unclaimed_by_size.entry(kind).or_insert_with(|| match is_picky {
+                true => self.ready.count(request.key_bytes) - self.ready.count_on_one_path(request.key_bytes),
+                false => self.ready.count(request.key_bytes),
+            });
             let lacking = count.saturating_sub(*unclaimed);
             *unclaimed = unclaimed.saturating_sub(count);
             let allow_single = only_one_path && !request.refuse_single_path;
             if lacking > 0
                 && is_in_step
-                && cx.common.serials.has(lacking)
+                && cx.common.serials.has(gathered.len() as u32 + lacking)
                 && let Some(keys) = self.supply.lots.cut_batch(lacking, request.key_bytes, allow_single)
             {
-                self.ready.bind(cx.env, cx.common, shared, request.key_bytes, keys);
+                gathered.extend(keys);
                 return 0;
             }
             if lacking > 0 && self.supply.lots.bytes() >= lacking * request.key_bytes {
@@ -266,7 +278,9 @@ impl Source {
             }
             lacking
         };
-        self.waiting.iter().map(provide).collect()
+        let lacking = self.waiting.iter().map(provide).collect();
+        bind(&mut self.ready, cx, last_kind.0, gathered);
+        lacking
     }
 }
 
