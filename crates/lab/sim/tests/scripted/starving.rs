@@ -61,6 +61,44 @@ fn a_stall_costs_no_roll_call_or_session_while_no_view_names_the_standby() {
     }
 }
 
+/// P2250. Stopping a busy node makes its machine late, and a late machine allows its disk longer.
+#[test]
+fn an_heir_does_not_wait_for_the_disk_that_its_partner_gave_way_for() {
+    let (mut net, pair) = covered();
+    let hung = net.world().resolve(A, Which::Active);
+    net.begin(Fault::HungDisk(A).at(Which::Side(hung.side)));
+    net.begin_asking(&pair);
+    while net.world().machine(hung).unwrap().role() == Role::Active {
+        net.wait(10);
+    }
+    let held_up = net.begin(Fault::Pause(A).at(Which::Side(hung.partner().side)));
+    for _ in 0..4 {
+        let pause = net.begin(Fault::Pause(A).at(Which::Side(hung.side)));
+        net.wait(80 * MILLISECOND);
+        net.end(pause);
+        net.wait(MILLISECOND);
+    }
+    net.end(held_up);
+    net.wait(40 * MILLISECOND);
+    let roles = [hung, hung.partner()].map(|id| net.world().machine(id).unwrap().role());
+    assert_eq!(roles, [Role::Waiting, Role::Active]);
+    net.rekey(&pair);
+}
+
+/// So many share binds, which calls for another size break up.
+#[test]
+fn the_calls_that_pile_up_in_a_takeover_are_all_served() {
+    let (mut net, _) = covered();
+    let size = |number| if (100..110).contains(&number) { 64 } else { 32 };
+    let pairs = Vec::from_iter((1..200).map(|n| Pair::new(n, A, B).with(|it| it.key_bytes = size(n))));
+    net.begin(Fault::Kill(A, Default::default()).at(Which::Active));
+    let calls = Vec::from_iter(pairs.iter().map(|pair| net.begin_asking(pair)));
+    for (pair, call) in pairs.iter().zip(calls) {
+        let keys = net.finish_asking(pair, call).unwrap().unwrap();
+        net.collect(pair, &keys).unwrap();
+    }
+}
+
 #[test]
 fn a_healthy_standby_replaces_a_starved_partner() {
     let (mut net, _) = covered();

@@ -34,6 +34,8 @@ pub(in crate::machine) struct Disk {
     pub place: Place,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
+    /// The machine has given way for the commit that is under way.
+    pub has_stalled: bool,
     queued: Batch,
     /// Counts writes, of which several may share a commit.
     written: u64,
@@ -244,7 +246,7 @@ impl Disk {
     }
 
     pub fn on_synced(&mut self, now: Micros) {
-        self.synced_at = Some(now);
+        (self.synced_at, self.has_stalled) = (Some(now), false);
         self.durable = self.committing.end_oldest_if(now, |_| true).unwrap_or(self.durable);
     }
 

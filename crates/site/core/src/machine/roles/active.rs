@@ -633,7 +633,9 @@ impl Active {
         let holds_on = self.node.as_ref().is_some_and(Node::needs_lease)
             && has_taken(&mut parts.port, allowed / 2)
             && !self.could_be_succeeded(parts);
-        has_taken(&mut parts.port, if holds_on { other + DISK_LAG } else { allowed })
+        let has_stalled = has_taken(&mut parts.port, if holds_on { other + DISK_LAG } else { allowed });
+        parts.disk.has_stalled |= has_stalled && parts.disk.busy_since().is_some();
+        has_stalled
     }
 
     /// Moves between being alone and being in step.

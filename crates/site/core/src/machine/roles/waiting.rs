@@ -264,7 +264,11 @@ fn is_member(parts: &Parts, run: RunId) -> bool {
     parts.election.view().members().any(|member| member.run == run)
 }
 
-/// One that has just given way for its disk is not.
+/// One that has just given way for its disk is not, although stopping its node may have made it late, and so more patient.
+/// Its heir would name it in the first view, and serve nobody until it had dropped it again.
 fn is_fit(parts: &Parts) -> bool {
-    !parts.disk.has_taken(&parts.port, TOO_SLOW) && parts.disk.records().is_some() && !parts.is_out()
+    !parts.disk.has_stalled
+        && !parts.disk.has_taken(&parts.port, TOO_SLOW)
+        && parts.disk.records().is_some()
+        && !parts.is_out()
 }
