@@ -14,11 +14,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::engine::KeyRequest;
 
-/// A burst may wait this long, and raise the pressure this far, before any call is refused.
+/// A burst may wait this long, and raise the pressure this far, before any call is refused. A takeover leaves one.
 const BURST_MS: f32 = 90.0;
 const BURST_PRESSURE: f32 = 0.3;
-/// Beyond this, clients put each call to both machines.
-const BURST_WITH_PARTNER_MS: f32 = 50.0;
 /// This much more waiting would by itself refuse every call.
 const GENTLE_MS: f32 = 70.0;
 /// Whatever the pressure, no normal call is served after the first wait, and no critical one after the second.
@@ -69,15 +67,13 @@ pub(super) fn is_shed(backlogs: [Backlog; 3], priority: Priority, has_partner: b
     // With a partner, a call also waits for that one to confirm it, and for this one to hear so.
     let waits = if has_partner { 3 } else { 1 };
     let for_cores = share_for_cores(waits * crate::crowding::wait_for_core(), priority);
-    let burst_ms = if has_partner { BURST_WITH_PARTNER_MS } else { BURST_MS };
-    let share =
-        backlogs.into_iter().map(|it| share_for_queue(it, priority, burst_ms)).fold(for_cores, f32::max);
+    let share = backlogs.into_iter().map(|it| share_for_queue(it, priority)).fold(for_cores, f32::max);
     share > 0.0 && rand::random::<f32>() < share
 }
 
-fn share_for_queue(Backlog { waited, pressure }: Backlog, priority: Priority, burst_ms: f32) -> f32 {
+fn share_for_queue(Backlog { waited, pressure }: Backlog, priority: Priority) -> f32 {
     let (waited_ms, steady_ms) = (millis(waited), millis(Backlog::STEADY_WAIT));
-    let allowed_ms = burst_ms - (burst_ms - steady_ms) * ramp(pressure, 0.0, BURST_PRESSURE);
+    let allowed_ms = BURST_MS - (BURST_MS - steady_ms) * ramp(pressure, 0.0, BURST_PRESSURE);
     let scale = ramp(pressure, BURST_PRESSURE, 1.0) + (waited_ms - allowed_ms) / GENTLE_MS;
     let [normal, critical] = LIMITS_MS.map(|limit_ms| ramp(waited_ms, limit_ms - SHARP_MS, limit_ms));
     match priority {
@@ -112,7 +108,7 @@ mod tests {
 
     fn shares(waited_ms: u64, pressure: f32) -> [f32; 3] {
         let backlog = Backlog { waited: Duration::from_millis(waited_ms), pressure };
-        CLASSES.map(|class| share_for_queue(backlog, class, BURST_MS))
+        CLASSES.map(|class| share_for_queue(backlog, class))
     }
 
     #[test]
