@@ -14,7 +14,8 @@
 | 1 | 100 to 105 | 5 | 100% | No calls |
 
 The checker judges service 5 to 10 s after the last fault, which is when the retries of that fault arrive. No pair was stuck: neither run ended with a book or a register catching up, and the first then served every pair.
-With no fault, two networks on one core served all of 80 rekeys a second in time, and 5 to 9 of 160.
+With no fault, two networks on a share of one core served all of 80 rekeys a second in time. In five runs they served 5, 9, 34, 67 and 124 of 160 in time, and the last then 5 of 320.
+The script's client shared a busy core too, and its part in the lateness was not separated.
 
 **Cause,** by reading. A node sheds calls by its own queue, and an export waits elsewhere. It goes on for up to 10 s after its call was refused, so that a slow peer's keys serve a later call. That call makes an export of its own too.
 A pair may have 1,024 under way, each with a connection for every errand, and only a failed export counts towards resting the pair. A late one does not.
