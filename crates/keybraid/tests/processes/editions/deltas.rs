@@ -166,6 +166,10 @@ async fn a_revocation_overtakes_a_gap_and_deltas_spread_from_one_node() {
     for copy in ["deltas.jsonl", "data/revoking-heads.json"] {
         std::fs::remove_file(net.file("north", copy)).unwrap();
     }
+    // A slow command sends its revocation ahead, and a node with a slow disk keeps the delta's head.
+    for copy in ["aside.json", "data/revoking-editions.json", "awaited.json"] {
+        let _ = std::fs::remove_file(net.file("north", copy));
+    }
     change_at(&mut net, &NODES, &copy, &[]).await;
 
     let (operator, last) = (Operator::open(&dir).unwrap(), last_edition(&copy).0);
