@@ -952,6 +952,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1542](P1542.md): a local shortage left its worst pair of sites just under 80% of a fair share
 - [P2040](P2040.md) (**open**): a cut that spreads from peer to peer can cost a covered site a rekey
 - [P2201](P2201.md) (**open**): past its capacity, a gateway serves few rekeys in time
+- [P2213](P2213.md) (**open**): with slow disks, takeovers at several sites can be followed by a false shortage
 - [P2250](P2250.md): an heir waited for the hung disk that its partner had given way for
 
 ## Checks that judge wrongly

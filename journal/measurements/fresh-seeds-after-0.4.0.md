@@ -18,11 +18,12 @@ That is 27,200 different seeds, and **not the 30,000 on one build** that the rel
 | 10996416278928, 9896904655010 | A finished key stays stored | [K2141](../bugs/K2141.md) | Pass |
 | 2200323257699, 2200323259575, 2200323259718 | New keys for a retry, or a lost key | False alarms past the fault budget: [T2142](../bugs/T2142.md) | Pass |
 | 8797393024317 | A pair gets no keys | [S88](../bugs/S88.md) | Open |
-| 10996416278920, 10996416282882 | With slow disks, a pair is out for too long after every site loses a machine | In the first, with syncs of 50 ms, it is refused for `shortage` for over 0.8 s. Neither is traced. | Not run again |
-| 10996616278876, on the last build | A bulk pair within a site gets no keys, with syncs of 50 ms and some lines of 150 ms | Not traced | Fails, as at `9f06c6ed` |
-| 10996716277788 | Overlapping calls get their IDs out of order | [W2145](../bugs/W2145.md) | See its page |
-| 5499158138882, 40683530227714 | A read key stays stored | [K2146](../bugs/K2146.md) | Open |
-| 10996716280788, 9897204653026 | A collected key stays stored | Not traced | Fail |
+| 10996416278920, 10996416282882 | With slow disks, a pair is out for too long after every site loses a machine | [P2213](../bugs/P2213.md), as traced at `9f06c6ed` | Open. Both pass, since their timing has moved. |
+| 10996616278876, on the last build | A bulk pair within a site gets no keys, with syncs of 50 ms and some lines of 150 ms | [S2212](../bugs/S2212.md) | Passes |
+| 10996716277788 | Overlapping calls get their IDs out of order | [W2145](../bugs/W2145.md) | Passes, and has a script |
+| 5499158138882, 40683530227714 | A read key stays stored | [K2146](../bugs/K2146.md) | Pass |
+| 10996716280788 | A collected key stays stored | [W2210](../bugs/W2210.md), which is also a wrong answer | Passes |
+| 9897204653026 | The same | A false alarm after a late takeover: [T2211](../bugs/T2211.md) | Passes |
 
 Seed 1458, which the tests pin, failed since the search began its minute of moving on before a restored key was back. It now waits.
 

@@ -321,3 +321,44 @@ fn a_disk_just_over_the_limit_still_serves_some_calls() {
     assert_eq!(within_limit, 200);
     assert!(slow > 0, "it turned away calls that it could serve");
 }
+
+/// Every site of a ring loses its active machine. Returns for how long a pair was refused as a shortage, although key is ample.
+fn shortage_after_takeovers(sync_time: Micros, delay: Micros) -> Micros {
+    let (sites, witnesses) = ([0, 3, 1, 5, 2, 4].map(NodeId), [6, 7, 8].map(NodeId));
+    let ring = (0..6).map(|place| (sites[place], sites[(place + 1) % 6]));
+    let mut net = Net::cold(&Vec::from_iter(ring.chain(witnesses.map(|it| (A, it)))), Limits::default());
+    for site in sites {
+        net.world().reconfigure(site, |config| config.witnesses = witnesses.into());
+        net.world().add_standby(site);
+    }
+    net.world().sync_time = sync_time;
+    net.wait(6 * SECOND + delay);
+    let (pair, began, mut lasted) = (Pair::a_to_b(), net.now(), 0);
+    for (turn, site) in (0..).zip(sites) {
+        let loss = Fault::Kill(site, Crash { silent: true, ..Crash::default() }).at(Which::Active);
+        net.world().plan(began + turn * 4 * MILLISECOND, 3 * SECOND, loss);
+    }
+    while net.now() < began + 2500 * MILLISECOND {
+        net.begin_asking(&pair);
+        net.wait(50 * MILLISECOND);
+        let mut answers = std::mem::take(&mut net.answers).into_values().flatten();
+        if answers.any(|reply| refusal(&reply) == Some(Refusal::Shortage)) {
+            lasted = net.now() - began;
+        }
+    }
+    lasted
+}
+
+/// The limit is the search's, for a pair to be served again. Only some moments show it, so many are tried.
+#[test]
+fn a_link_that_waited_for_its_first_grant_would_be_used_once_it_has_that() {
+    let longest = |sync_time| {
+        (0..30).map(|step| shortage_after_takeovers(sync_time, step * 53 * MILLISECOND)).max().unwrap()
+    };
+    assert_eq!(longest(MILLISECOND), 0);
+    let sync_time = 60 * MILLISECOND;
+    let lasted = longest(sync_time);
+    keybraid_bugs::open_bug("P2213", "was refused for", || {
+        assert!(lasted <= SECOND / 2 + 15 * sync_time, "the pair was refused for {lasted} µs")
+    });
+}
