@@ -85,7 +85,7 @@ One run, of seed 4 at `89a8fba2`, with the long run's hosts, regions, kills and 
 - **A revocation that goes ahead costs every machine about 11 ms of CPU.** That was measured afterwards on one node of this network, with 66 of them, and a delta cost about 7. A revocation goes ahead once it has waited 400 ms, and across these regions a batch takes that long.
   The 30 machines of a host then all work at the same instant. A machine with cores of its own would hardly notice.
 - **`admin batch` saved nothing from 44 s until 559 s, and then failed.** From 94 s its queue of 1,000 lines was full, so it read no further revocation. The script lost its message.
-  The likely cause, by reading, is in `Operator::survey`. It asks each machine that shows an unknown edition for that, one after another, and does not count revocations sent ahead as known. Each machine had a newer one by its turn. That would be 1,778 calls of 0.29 s. It has not been staged.
+  The likely cause, by reading, is in `Operator::survey`. It asks each machine that shows an unknown edition for that, one after another, and does not count revocations sent ahead as known. Each machine had a newer one by its turn. That would be 1,778 calls of 0.29 s. [S2300](../bugs/S2300.md) mends that, and this run was not repeated.
 - **With no changes it still missed twice as much as before.** The echo between hosts took 60 ms in 7% of a host's seconds then, and a partner gives up after about 70. Standbys were dropped or took over all through the run. Why more often than before was not traced.
 
 The run cost 122 core-hours.

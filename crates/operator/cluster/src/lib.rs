@@ -40,6 +40,7 @@ mod survey;
 mod sync;
 mod tokens;
 mod transaction;
+mod unknown_editions;
 mod urgent;
 
 pub use cluster::Cluster;

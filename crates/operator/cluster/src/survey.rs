@@ -18,6 +18,7 @@ use crate::operator::{CALL_LIMIT, NODES_AT_ONCE};
 use crate::recoveries::Recoveries;
 use crate::snapshot::Snapshot;
 use crate::transaction::is_same_file;
+use crate::unknown_editions::ask_about;
 use crate::urgent::Urgent;
 
 #[derive(Default)]
@@ -182,16 +183,25 @@ impl Operator {
         known.extend(own.in_force.iter().flat_map(Edition::deltas).map(|delta| delta.after().into()));
         let history: HashSet<&str> = own.all().flat_map(Edition::changes).map(|(id, _)| id).collect();
         let (mut is_own_held, mut behind) = (false, Vec::new());
+        let shown = reports.iter().filter_map(|(machine, report)| {
+            Some((*machine, report.as_ref().ok()?.revision.editions.as_slice()))
+        });
+        let ask = async |machine| {
+            let mut held: Vec<Edition> =
+                self.call_machine(machine, &Request::get(EDITIONS_PATH)).await?.json()?;
+            held.truncate(MAX_EDITIONS);
+            Ok(held)
+        };
+        // Or one node could hide an edition, by offering it first with a spoilt certificate.
+        let vouched = |held: &Result<Vec<Edition>>| {
+            held.iter().flatten().filter(|it| is_trusted(it)).map(|it| it.id().into()).collect()
+        };
+        let mut answers = ask_about(&Vec::from_iter(shown), known, ask, vouched).await;
         for (machine, report) in reports {
-            let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
-            let mut held: Vec<Edition> = Vec::new();
-            if !report.revision.editions.iter().all(|id| known.contains(id)) {
-                let reply = self.call_machine(machine, &Request::get(EDITIONS_PATH)).await;
-                // It has something that this directory lacks, so it counts as silent unless it says what.
-                let said = reply.and_then(|reply| Ok(reply.json()?));
-                let Ok(said) = said.map_err(|cause| survey.silent.push(cause)) else { continue };
-                held = said;
-            }
+            // One that has something that this directory lacks counts as silent unless it says what.
+            let said =
+                report.and_then(|it| Ok((it, answers.remove(&machine).transpose()?.unwrap_or_default())));
+            let Ok((report, held)) = said.map_err(|cause| survey.silent.push(cause)) else { continue };
             for name in report.gateway.awaited_books {
                 survey.awaited_books.entry(name).or_default().push(machine);
             }
@@ -211,12 +221,9 @@ impl Operator {
                 survey.holders.entry(in_force.clone()).or_default().push(machine);
             }
             is_own_held |= own.in_force.iter().any(|own| ids.iter().any(|id| id == own.id()));
-            held.truncate(MAX_EDITIONS);
             for edition in held.iter().filter(|it| history.contains(it.id()) || is_trusted(it)) {
                 survey.enforced.add(&edition.revocations);
             }
-            // Or one node could hide an edition, by offering it first with a spoilt certificate.
-            known.extend(held.iter().filter(|it| is_trusted(it)).map(|it| it.id().into()));
             found.extend(held);
         }
         own.in_force.iter().filter(|_| is_own_held).for_each(|own| survey.enforced.add(&own.revocations));
