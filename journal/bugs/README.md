@@ -834,6 +834,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1980](S1980.md): one peer can take all of a proxy's connections
 - [S2121](S2121.md): a node that stops during a call to its token crashes
 - [S2212](S2212.md): a pair within a site got no keys if its keepers were far and slow, and its recorder was near
+- [S2220](S2220.md): SIGTERM while the standby was held up stopped the site
 - [S2272](S2272.md) (**open**): tokens wait if a master's emptied former home and its new one's disk are lost
 - [S2300](S2300.md): a stream of changes can hold up `admin` for minutes in a large network
 

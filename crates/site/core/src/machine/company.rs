@@ -11,6 +11,11 @@ impl Machine {
         standby.into_iter().chain(self.parts.election.view().recorders.member.map(|it| it.machine)).collect()
     }
 
+    /// Whether the last view that it knows names this run as the active one, even if it has stepped down since.
+    pub fn is_named_active(&self) -> bool {
+        self.parts.is_active(self.parts.port.run)
+    }
+
     /// `None` while it has no role.
     pub fn company(&self) -> Option<Company> {
         let (partner, term) = match &self.state {

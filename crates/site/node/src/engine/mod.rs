@@ -57,6 +57,8 @@ const RELAYED_MESSAGES: usize = 64;
 
 /// Long enough for a handover, and for the requests and shipments in flight to finish.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
+/// A partner that was left behind cannot take over by itself, so one that is only held up gets this much longer.
+const HEIRS_GRACE: Micros = 2 * SECOND;
 
 /// A client asks a node's other machine too after this long.
 const STALL: Duration = Duration::from_millis(50);
@@ -244,8 +246,7 @@ impl Engine {
             self.stock_queries.answer(now.micros, &self.machine);
             let ask_at = self.inquiries.poll(now.micros, &self.config.borrow(), &mut self.peers);
 
-            let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
-            let stop_at = self.stop_at.map_or(Micros::MAX, |at| at + lingers);
+            let stop_at = self.stop_at.map_or(Micros::MAX, |at| at + self.lingers());
             if now.micros >= stop_at {
                 return self.finish().await;
             }
@@ -258,6 +259,20 @@ impl Engine {
                 // A timer that is only reset to a later time still wakes its thread at the first.
                 timer.set(sleep_until(wake_at));
             }
+        }
+    }
+
+    /// How long it stays once its grace is over.
+    fn lingers(&self) -> Micros {
+        let partner = self.config.borrow().me().partner();
+        if !self.has_partner() {
+            0
+        } else if self.machine.is_named_active() && self.peers.is_connected(partner) {
+            HEIRS_GRACE
+        } else if self.calls.is_idle() {
+            0
+        } else {
+            STOP_GRACE
         }
     }
 
