@@ -88,3 +88,17 @@ A model that wrote none of these read each file's whole difference from 0.4.0, o
 | `sim/tests/search.rs` (`13b503e6`) | Four seeds need not show their open bugs | As strict about any other failure. As before, any number of missed rekeys passes in P8's two seeds. |
 | `search/recovery.rs`, `trial.rs` (`5201a7e2`) | The minute of moving on waits up to 90 s for restored keys | **Looser,** for a traced cause, and bounded. It waits only while a node awaits a collected key, and judges as before once the 90 s are over. No check is left on how soon such keys come back within that time. |
 | `scenarios/thin_supply.rs` (`a1f56be7`) | P550's own network has a limit of 0.5%, and must exceed it without the fix | Stricter than the sum alone, which hid the bug. **Looser than the first script's 0.1%** for that network, so a return of under half of the 1.2% would pass. |
+
+## After `c78fcaa4`
+
+The same model read every line that a later commit took from a test, script or judge.
+
+| File | Change | Judgement |
+|---|---|---|
+| `bugs/rig/stalls.py`, and the scripts of P4, P12, P44, S20 and S39 | A call that ran out of time is made again | **Looser** on a host that stalls. It needs a real-time watcher to have lost a core for 50 ms during that call, happens twice at most, and is printed. No wrong answer, shortage or hang is repeated. |
+| `s641_…py` | It judges `status` once the home has missed its witnesses | **Looser** by up to 1.5 s, which the bug's page now states |
+| `sim/src/search/trial.rs` | A start during the minute of moving on adds 20 s, twice at most ([T2211](../bugs/T2211.md)) | **Looser,** for a traced cause. The manual's allowance for a crash rose from 10 to 24 s with it. Other seeds are judged as before. |
+| `examples/doctor.sh` | A risk named `stalls` may come with the expected ones | **Looser:** it would not show a false `stalls`. Unit tests have that verdict both ways. |
+| `k677_…py`, `s23_…py`, `editions/deltas.rs` | A new ID at each try; one core until just before the expiry; more copies removed | As strict. Only the stagings changed. |
+| `s1020_…py`, `scripted/counts.rs` | What they asserted is now marked as S2272 and W2270 | As strict. Each must still fail in the way that it asserted. |
+| `many_read_keys.rs`, `t780_…py`, `w2124_…py` | Marks became assertions, and there are more cases | Stricter |
