@@ -24,7 +24,7 @@ def tidewater_with_standbys_on_two_cores() -> Faults:
 
 @bug("S11", "open", "hung", seconds=25)
 def a_site_with_almost_no_cpu(control: bool) -> Faults:
-    """Both machines run for 1 ms in each 200, so no host can keep up. Every caller has its connection already."""
+    """Both machines get a turn of 1 ms, or a few, in each 600. So a call hangs unless its first turn answers it."""
     with up(diamond(standbys=["west"], kbps=300)) as net:
         net.wait_for_clean_status()
         machines = net.machines_of("west")
@@ -34,7 +34,7 @@ def a_site_with_almost_no_cpu(control: bool) -> Faults:
 
         def ration() -> str:
             net.signal(signal.SIGSTOP, *machines)
-            time.sleep(0.199)
+            time.sleep(0.599)
             net.signal(signal.SIGCONT, *machines)
             time.sleep(0.001)
             return "ok"

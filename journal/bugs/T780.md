@@ -15,3 +15,6 @@
 Calls on a schedule at a site with a fiftieth of a core mostly failed in their handshakes, which is [P460](P460.md).
 
 **What shows S11.** 128 callers connect first, and both machines of their site then run for 1 ms in each 200. In five runs, two of them of a release build, 229 to 406 of about 1,200 calls took over a second, and the longest 2.8 to 8.1 s. With 1 ms in 100 the longest was as low as 2.1 s, which left less margin.
+
+Those runs were on an overloaded host. On two quiet cores the longest wait was as low as 1.2 s in ten runs, and most calls ended in their first turn, so a faster host might have shown nothing.
+The machines now get one turn in each 600 ms, and a call that needs a second has hung. In eight runs on such cores, four of a release build, 24% to 67% of the calls hung, and the longest took 3.0 to 10 s.
