@@ -5,7 +5,7 @@ In a profile of `four-cores` with standbys and tokens, the ledger, its trees, th
 
 **Chosen.**
 
-1. Pages hold tokens too. A commit has one **log** record, with a line for each key that has changed or gone, and no key bytes. A page is rewritten after 2 s or 8,192 lines, and at the next tick if a key has left it. Logs go as their pages are rewritten, so most never reach SQLite and none needs compaction (`ledger/storage.rs`).
+1. Pages hold tokens too. A commit has one **log** record, with a line for each key that has changed or gone, and no key bytes. A page is rewritten after 2 s or 8,192 lines ([2,048 with a standby](takeover-at-the-peak.md)), and at the next tick if a key has left it. Logs go as their pages are rewritten, so most never reach SQLite and none needs compaction (`ledger/storage.rs`).
 2. Keys are found by a hash of their page's number. A page that is idle for 3 s is kept in its encoding, which it shares with the machine's copy of its disk (`entries.rs`, `packing.rs`).
 3. Tokens are in 256 hash tables, so none takes long to grow (`by_call.rs`).
 4. A pair's read keys are in one queue (`turns.rs`).

@@ -49,7 +49,7 @@ The rows differ by switches, which are in [a patch](../unfinished/longer-bursts.
 
 No call hung, and each run had just four takeovers. The run that missed 11,401 had the rest of the machine to itself. Each run's load follows its own capacity, so the rows are not quite alike.
 The guess was that a takeover's backlog is refused although it could be served in time. **It was wrong:** those rekeys were then late instead. So the shedding stays as it is.
-The nodes used only 4.5 of their 12 cores. In a run on a busy host, the slow calls waited for commits and the partner, and a returning machine took 1 to 2 s to catch up. That was not traced further. A hung disk was not tried.
+The nodes used only 4.5 of their 12 cores. In a run on a busy host, the slow calls waited for commits and the partner, and a returning machine took 1 to 2 s to catch up. [A later trace](../decisions/takeover-at-the-peak.md) found the heir's engine full, and tried a hung disk.
 
 ## Twice capacity
 
