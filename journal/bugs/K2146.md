@@ -11,7 +11,7 @@ If a slave's node lost its disk while a stock had over 2,048 keys, the older one
 Two more gaps in the same rule were found by reading:
 
 - An owner that came for a read key in a page was stored, but the key did not join its pair's read keys until a restart. This has no test of its own.
-- A key that joined them late was covered by the pair's stored marks. After a restart it took the others' seconds, and could go before its own minute.
+- A key that joined them late was covered by the pair's stored marks. After a restart it took the others' seconds, and could go before its own minute. Its test was not run without the fix in its final form.
 
 **What lost.** Naming the owner with each key that is sent again. Read keys go as bulk, so a thin link may never send them, and the source would keep them. A destination that asks can finish them unsent.
 Telling all owners at a pace from the source also lost: the next session's sums do not show that a read key lacks its owner, so a broken session would leave the rest.
