@@ -16,6 +16,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [voters](decisions/voters.md): who votes, changing the list, and losing a machine at every site.
 - [quicker-takeover](decisions/quicker-takeover.md): where the time and the link key go in a change of role.
 - [takeover-with-a-backlog](decisions/takeover-with-a-backlog.md): a change of role while a million keys wait.
+- [takeover-at-the-peak](decisions/takeover-at-the-peak.md): each millisecond of a takeover at 70% of a site's peak rate.
 - [pulse](decisions/pulse.md): telling a busy partner from a dead one.
 - [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
 - [comparing-ledgers](decisions/comparing-ledgers.md): sending only what differs.
@@ -76,6 +77,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [log-records](decisions/log-records.md): one record for a commit's keys, and packed pages.
 - [threads-and-ticks](decisions/threads-and-ticks.md): a thread for the engine, and work in ticks, which both lost.
 - [fewer-turns](decisions/fewer-turns.md): why a rekey costs more CPU than in 0.4.0, and what won some back.
+- [direct-calls](decisions/direct-calls.md): two compiler flags that save CPU, and why Tidewater missed rekeys at its start.
 - [engine-work](decisions/engine-work.md): less work for a hub's engine.
 - [shards](decisions/shards.md): a design for a hub on many cores, not built.
 - [audit-trail](decisions/audit-trail.md): a trail that outlives a node, and signed exports.
@@ -165,6 +167,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [changed-checks-for-0.5.0](reviews/changed-checks-for-0.5.0.md): which checks changed with those, and which are looser.
 - [features-and-protocol-for-0.5.0](reviews/features-and-protocol-for-0.5.0.md): a model's trials of HSMs and diagnosis, and its recorded clients under faults.
 - [commit-order-and-hub](reviews/commit-order-and-hub.md): a model's reading of those changes, and of the last changed checks.
+- [last-check-scripts-0.5.0](reviews/last-check-scripts-0.5.0.md): the older scripts, the audit, installing, and the switches that are off.
 
 ## Measurements
 
@@ -189,6 +192,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [takeovers-after-the-loop](measurements/takeovers-after-the-loop.md): the takeover drill and overloads, once that loop was broken.
 - [commit-order-beside-0.4.0](measurements/commit-order-beside-0.4.0.md): quicker with standbys and tokens, level at takeovers, and slower without them.
 - [fresh-seeds-after-0.4.0](measurements/fresh-seeds-after-0.4.0.md): which seeds ran on which build, and what failed.
+- [where-the-time-goes](measurements/where-the-time-goes.md): Tidewater on 118 machines, beside their limit, and pushed until it breaks.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.
