@@ -17,3 +17,37 @@
 **What went wrong.** With no network, the test that builds an outside client could not fetch its crates. CI now fetches them first.
 
 **What remains.** Tests that hold real processes to the clock still fail if the host stalls for long enough: one of `daemon::catch_up` did once, when a starting node lost the whole second that it gives its contacts. A stopped network's ports can be taken by another in the same step.
+
+## The scripts on a host that steals CPU
+
+**Problem.** CI failed two of about 480 scripts, on a host that took 2% of the CPU. One was [A2200](../bugs/A2200.md).
+
+**Method.** Four rounds of all scripts on eight cores, on a busy machine. A real-time loop that takes a core imitates a host badly, since the kernel moves the waiting threads. So later rounds held every thread that had last run on a core, with `ptrace`.
+
+| Round | Stalls of each core | Failed |
+|---|---|---|
+| 1 | A loop, 50 to 200 ms, every 6 s | P4's bystander |
+| 2 | A loop, 50 to 300 ms, every 2.5 s, and at times twice the scripts | K677, P12 and S668 |
+| 3 | Held, 50 to 200 ms, every 4 s | S641, S39, S23 |
+| 4 | The same, with the changes below but the last | None, and no call was repeated |
+
+Rounds 1 to 3 each lacked the Python package or the examples, so five or six scripts did not run. No round had the last product changes. On those, A190, K677, S641 and S2220 held in 21 of 21 runs with stalls.
+
+| What failed | Cause | Change |
+|---|---|---|
+| K677, in 16 of 96 runs under load | The script's. By reading: a gateway with an empty disk registers an ID, and refuses that try. With a machine of the slave down, no book can then rule out a repeat, so it rightly refuses that ID until the machine is back. | Each try has a new ID. Then 0 of 48 failed. |
+| S641 | The script's: an idle home notices a cut within 5 s, and a recovery takes 3.5 s | It waits for the home's alarm before it judges `status`. **That is looser.** |
+| P4, P12, S39 | One call ran out of time in a stall. P44 and S20 have the same shape. | Such a call is made again, twice at most, if a real-time watcher saw the host take a core during it. **That is looser on a stalling host**, and the same on any other. |
+| S23 | A stall of the active machine causes a takeover, and the script was open to one for 45 s | The two machines share a core until 2 s before the keys expire |
+| A190, by reading | One refusal does not show that a far stock has stopped serving | The cut lasts at least 3.5 s |
+
+With stalls of 150 to 300 ms every 3 s, 22 runs of the scripts that repeat calls repeated 28, and 21 passed. In the other the imitation had skipped the watchers.
+
+**A wrong guess.** K677 was first put down to SIGTERM during a stall. That was a real bug, [S2220](../bugs/S2220.md), but with it fixed 7 of 48 still failed. The nodes' logs showed a clean hand-over.
+
+**What remains.**
+
+- S23 still failed 2 of 4 runs under round 3's stalls, by a takeover in the seconds that the machines are apart.
+- P11 times a takeover, W722 and W730 stage on no refusal, and S668 allows a tenth. A long stall can fail each, and so can one that shows as `shortage`.
+- The process test `a_relayed_key_outlives_a_move_and_then_the_gateways_disk` failed once on a loaded machine, and its output was lost. It then passed 111 runs, 85 of them with stalls. **It is not traced.**
+- The steps after the scripts were not repeated.
