@@ -6,6 +6,7 @@ makes no other change.
 
 import json
 import socket
+import time
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -25,6 +26,9 @@ from bugs.rig import (
 )
 from bugs.rig.certificates import large_crl
 from bugs.rig.lines import HALF_A_MEGABIT, Lines
+
+FELT_BY_S = 3.5
+"""A stock that takes itself for far serves for 3 s into a cut (docs/threat-model.md), so one refusal shows nothing."""
 
 
 def after(changes: Callable[[Net], None], control: bool, others: int = 0, has_standby: bool = False) -> Faults:
@@ -46,9 +50,11 @@ def after(changes: Callable[[Net], None], control: bool, others: int = 0, has_st
         alice, carol, chris = net.client("alice", "a"), net.client("carol", called), net.client("chris", called)
         wait_for("key", lambda: rekey(carol, alice) == rekey(chris, alice) == "ok")
         lines.set(*site, is_cut=True)
+        felt = now() + FELT_BY_S
         if not control:
             changes(net)
         stage(net.admin("revoke", "carol").returncode == 1, "one node lacks the change")
+        time.sleep(max(0, felt - now()))
         wait_for("the cut to be felt", lambda: carol.call("alice", "enc_keys").status == 503)
         with Background(50, lambda: carol.call("alice", "enc_keys").outcome) as revoked:
             lines.set(*site, bytes_per_s=1e9 if control else HALF_A_MEGABIT, round_trip_s=0 if control else 0.06)
