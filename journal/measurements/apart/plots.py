@@ -43,7 +43,7 @@ def of_takeover(scenario: str, results: str, site: str) -> None:
             plot.plot(*zip(*points, strict=True), ".", markersize=4, color=colour, label=f"{outcome}: {len(points)}")
     plot.axhline(LATE_MS, linestyle="--", color="grey", label="the promise")
     plot.set(title="Each rekey of a site whose active machine is killed", xlabel="when it was due, ms after the kill", ylabel="wait, ms", ylim=0)
-    plot.legend()
+    plot.legend(loc="upper right")
 
 
 if __name__ == "__main__":
