@@ -48,7 +48,7 @@ impl Overdue {
         let may_outlast_call = env.journal.copies.is_far
             || order.request.retry.is_none()
                 && order.request.slave_node == env.me()
-                && stocks.awaits_far_keeper(env, ids[0].untagged());
+                && ids.first().is_some_and(|id| stocks.awaits_far_keeper(env, id.untagged()));
         may_outlast_call.then(|| {
             self.0.entry(names(&order.request)).or_default().until = env.now + KEPT_FOR;
             order.clone().into()
