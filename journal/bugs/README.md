@@ -978,7 +978,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md): known issues had only tests that pass whether or not the bug shows
+- [T780](T780.md) (**open**): one known issue has only a test that passes whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
 - [T782](T782.md): some tests on real processes passed a needless refusal
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch

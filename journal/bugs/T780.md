@@ -1,4 +1,6 @@
-# T780: known issues had only tests that pass whether or not the bug shows
+# T780: one known issue has only a test that passes whether or not the bug shows
+
+**Known issue.** [P2201](P2201.md) shows only by timing, on real processes.
 
 **Found by** a model reading the journal against the code.
 
