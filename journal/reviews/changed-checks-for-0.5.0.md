@@ -101,4 +101,6 @@ The same model read every line that a later commit took from a test, script or j
 | `examples/doctor.sh` | A risk named `stalls` may come with the expected ones | **Looser:** it would not show a false `stalls`. Unit tests have that verdict both ways. |
 | `k677_…py`, `s23_…py`, `editions/deltas.rs` | A new ID at each try; one core until just before the expiry; more copies removed | As strict. Only the stagings changed. |
 | `s1020_…py`, `scripted/counts.rs` | What they asserted is now marked as S2272 and W2270 | As strict. Each must still fail in the way that it asserted. |
-| `many_read_keys.rs`, `t780_…py`, `w2124_…py` | Marks became assertions, and there are more cases | Stricter |
+| `many_read_keys.rs`, `w2124_…py` | Marks became assertions, and there are more cases | Stricter |
+| `a190_…py` | The cut lasts 3.5 s before it heals | A **narrower staging**, with the same assertions. Before that a far stock may serve, as the manual says. |
+| `s11_…py` | Its machines get a turn in each 600 ms, not 200 | It must show an open bug, and now does so in an easier case |
