@@ -24,7 +24,8 @@ def line(report: dict[str, Any]) -> str:
         if syncs := used.get("sync_ms"):
             parts.append(f"sync {syncs['median']:.1f}")
         parts.append(f"MB {used['node_memory_mb']['median']:.0f}")
-    parts.append(f"lag {report['generator']['lag_max_ms']:.0f}")
+    if generator := report.get("generator"):
+        parts.append(f"lag {generator['lag_max_ms']:.0f}")
     if report.get("takeovers"):
         parts.append(f"takeovers {len(report['takeovers'])}")
     if over := report.get("overload"):
