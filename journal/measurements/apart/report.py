@@ -100,6 +100,12 @@ class Run:
             print(f"Bare {kind}: before the load {waits(self.probed(kind, self.of_sites, -8, -1))}; under it {waits(busy)}, mean {fmean(busy):.2f}")
         print("Bare exchange from the generators:", waits(self.probed("exchange", self.plan["loads"], WARM_S, self.end_s)))
 
+    def bounds(self, of_sum: str) -> str:
+        """The buckets of a histogram that hold its median, its p90 and its p99."""
+        prefix, count = of_sum.replace("_sum", "_bucket").removesuffix("}"), self.total[of_sum.replace("_sum", "_count")]
+        buckets = sorted((1e3 * float(it.split('"')[-2]), below) for it, below in self.total.items() if it.startswith(prefix))
+        return "at most " + " / ".join(f"{min((ms for ms, below in buckets if below >= share * count), default=math.inf):g}" for share in (0.5, 0.9, 0.99))
+
     def of_stages(self) -> None:
         for call in "enc_keys", "dec_keys", "passed_on":
             calls = self.total[f'wait_seconds_count{{call="{call}"}}'] or len(self.warm)
@@ -109,7 +115,7 @@ class Run:
                 count = metric.replace("_sum", "_count")
                 means = spread(1e3 * it[metric] / it[count] for it in self.grown.values() if it.get(count, 0) > 0)
                 stage, share = metric.split('"')[3], self.total[count] / calls
-                print(f"  {stage}: {1e3 * self.total[metric] / calls:.3f} ms a call, in {share:.1%} of them; machines' means {means}")
+                print(f"  {stage}: {1e3 * self.total[metric] / calls:.3f} ms a call, in {share:.1%} of them; machines' means {means}; {self.bounds(metric)}")
         for family in "sync_seconds", "wake_lateness_seconds", "round_trip_seconds":
             seconds, times = (sum(value for metric, value in self.total.items() if metric.startswith(family + it)) for it in ("_sum", "_count"))
             print(f"{family}: mean {1e3 * seconds / max(times, 1):.2f} ms, {times / len(self.warm):.2f} a rekey")
