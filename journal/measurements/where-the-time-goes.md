@@ -62,7 +62,7 @@ A history does not show the use of pad. The runs on this page cost 235 core-hour
 
 ## Beside 0.4.0
 
-They ran in turn on the same machines, but not back to back in the first round.
+They ran in turn on the same machines.
 
 | | `bfc49af7` | 0.4.0 |
 |---|---|---|
@@ -110,7 +110,7 @@ Tidewater's own load unless stated, one run each. A killed or paused machine is 
 | At `89a8fba2` and 12,000 a second: all killed at once | 100 / 184 / 223 | About 4,100 |
 | The same, paused in turn | 98 / 143 / 250 | 10,543 of 360,000 |
 
-When all fail at once, about 330 keys take one path each time, and are marked so. In the blackout, one call to a machine that had lost power waited 10 s, for the client's probe.
+When all fail at once, about 330 keys take one path each time, and are marked so. In the blackout, one call to a machine that had lost power waited 10 s, probably for the client's probe.
 
 ## The hard cases
 
@@ -142,4 +142,4 @@ The typical rekey is at about twice the limit, and passes it on a noisy host. Th
 
 - The first runs with more load raised each pair's rate, and so measured one pair's ceiling and not the network's.
 - The first comparison with 0.4.0 was one run each, 21 against 27 ms, and looked like a clear gain. Three in turn did not bear it out.
-- The first set of machines stood idle for five minutes, while the build was put in the wrong folder.
+- The first set of machines stood idle for four minutes, while the build was put in the wrong folder.
