@@ -77,6 +77,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [log-records](decisions/log-records.md): one record for a commit's keys, and packed pages.
 - [threads-and-ticks](decisions/threads-and-ticks.md): a thread for the engine, and work in ticks, which both lost.
 - [fewer-turns](decisions/fewer-turns.md): why a rekey costs more CPU than in 0.4.0, and what won some back.
+- [creeping-memory](decisions/creeping-memory.md): why a locked heap grows, and what stopping that costs.
 - [direct-calls](decisions/direct-calls.md): two compiler flags that save CPU, and why Tidewater missed rekeys at its start.
 - [engine-work](decisions/engine-work.md): less work for a hub's engine.
 - [shards](decisions/shards.md): a design for a hub on many cores, not built.
@@ -193,6 +194,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [takeovers-after-the-loop](measurements/takeovers-after-the-loop.md): the takeover drill and overloads, once that loop was broken.
 - [commit-order-beside-0.4.0](measurements/commit-order-beside-0.4.0.md): quicker with standbys and tokens, level at takeovers, and slower without them.
 - [fresh-seeds-after-0.4.0](measurements/fresh-seeds-after-0.4.0.md): which seeds ran on which build, and what failed.
+- [release-0.5.0](measurements/release-0.5.0.md): that release beside 0.4.0 and the baseline, with every run.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Tidewater on 118 machines, beside their limit, and pushed until it breaks.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.

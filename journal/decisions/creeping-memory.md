@@ -3,7 +3,7 @@
 **Problem.** Active machines [gained 0.1 to 0.2 MB a second](engine-work.md#memory) under a steady load.
 
 **Outcome.** That was the links' reserves filling, and it stops when they are full. A slower creep lay beneath it, in the allocator, wherever memory is [locked](keys-in-an-hsm.md#locked-memory).
-`MALLOC_CONF=dirty_decay_ms:0` removes most of that, for 3% to 9% of the peak rate. **It is not the default, so 0.5.0 still creeps.**
+`MALLOC_CONF=dirty_decay_ms:0` removes most of that, for 3% to 9% of the peak rate. The package's unit and the container's image set it. **A node that is started otherwise, and may lock its memory, still creeps.**
 
 ## How it was found
 
