@@ -2,7 +2,7 @@
 
 A model that wrote none of the code made this check, on a release build of `bfc49af7`. Only `514f4034`, one line for a call that names no key, came after that.
 
-**No key was mismatched or used twice, no ID fell or went to two pairs, and only [C17](../bugs/C17.md) lost a key.** The judge reported [some other things](#what-the-judge-reported), of which two are not traced.
+**No key was mismatched or used twice, no ID fell or went to two pairs, and only [C17](../bugs/C17.md) lost a key.** The judge reported [some other things](#what-the-judge-reported). Two of its excuses hid [bugs of the audit trail](#traced-afterwards).
 Up to nine networks shared eight cores, so **nothing here judges the 200 ms**.
 
 ## Method
@@ -57,8 +57,8 @@ No ID went to two pairs or had two values, no `relayed` key was lost unless void
 | 5 pairs, 1 call | Pairs across a gateway were refused to the end, and a call had no answer in 5 s | Both in upgrades on starved cores, where other pairs were refused too. They fit [P2201](../bugs/P2201.md) and [S11](../bugs/S11.md). Two further upgrades on lighter cores showed neither. |
 | 1 | Two overlapping replies came 133 ms out of order | In a run that starved its machines. Neither ID fell. |
 | 1 | A key was not in a copy of its node's files | The copy began 36 ms after the reply, and was not atomic. The key was collected. |
-| 1 | A peer's key that was read under a token came again under another, marked | **Not traced.** The gateway's active machine ran 0.4.0, and its standby, which answered, had just been upgraded. The first delivery was marked too. |
-| 1 | `one-copy` lasted 75 s, until the run ended | **Not traced.** A slave had left its master's node in a blackout, and `move` had warned of keys with one copy. None was lost. |
+| 1 | A peer's key that was read under a token came again under another, marked | A [stated limit](#a-peers-key-under-two-tokens). The peer had sent it to both machines at once. |
+| 1 | `one-copy` lasted 75 s, until the run ended | A [stated limit](#a-lasting-one-copy). A bare key's slave had moved. None was lost. |
 
 ## Excuses, and their bounds
 
@@ -79,13 +79,63 @@ Several were narrowed for this check, and some were added after the first runs, 
 | 138 | A read key still in the files | A crash within 1.5 s of the reading; a fault then, and a lost disk within 10 s; or a fault in the 15 s before the copy |
 | 566 | A waiting key not in one machine's files | A move, cut, lost disk or second copy since its issue. Each was still judged at its collection. |
 | 21 | No entry in any trail | The node served while cut off, and then lost its disks ([L782](../bugs/L782.md)) |
-| 5,247 | The same | **The widest excuse:** its node and another both lost a disk after the call, however far apart. That the other was its recorder is not shown. Two small groups that were traced were L782. |
-| 21 | `expired` for a collected key | **No bound** but a kill, cut or pause in that run |
+| 5,247 | The same | **The widest excuse:** its node and another both lost a disk after the call, however far apart. Two small groups that were traced were L782. The excuse also hides [L2311](#missing-entries). |
+| 21 | `expired` for a collected key | **No bound** but a kill, cut or pause in that run. It hides [W2310](#expired-for-a-collected-key). |
 | 1 | A key never collected | Its slave hung up, and the run ended |
 | 2 | `one-copy` 35 s after a round | It must clear by the end. One did not, as above. |
 | 1 | A peer's key outlived a void of all | Its slave had asked for it before, and been refused. It came marked, and was not called `voided`. |
 
 Calls that overlap a revocation, or the enrolment after it, are judged only for that.
+
+## Traced afterwards
+
+Another model traced four things, on the same release build. Only the two runs with the first and last had been kept. So it recorded nine more, with 80 to 90 s of faults each, and **the 5,247 and the 21 were not themselves traced**.
+
+### A peer's key under two tokens
+
+**A stated limit.** `docs/gateways.md` answers a key that is sent again with "`relayed`, with no unmarked second delivery".
+
+The master tried at both of its machines, so the key was exported twice in 60 ms. Both machines of the peer's gateway took it in at once, each under a pad of its own. The trail has two `imported` entries, and a `delivered` for each pad.
+A token closes only its pad, so each machine gave the key out once. Both replies had the right bytes and the mark, and went to the same slave.
+
+The upgrade played no part. On a new network of this release, a mock peer sent 30 keys to both machines at once. One came under two tokens, marked both times, and none came unmarked twice.
+The table in `docs/api.md`, "only a call with that value gets the key", does not name this exception.
+
+### Missing entries
+
+**A product bug, L2311, and a loss of audit entries.** An entry is copied to a recorder once, and neither disk is refilled from the other. So it is gone once both have been lost, in either order and however far apart. Both orders were staged.
+
+`docs/storage.md` promises only that an entry "outlives any crash and the loss of either" disk. But the fault budget allows "one bad machine at a time", and the manual states no such limit. Queries warn of the gaps, and a collector keeps the entries.
+
+Six of the nine runs lacked 2,585 entries under this excuse. In one, 124 of a node's entries were gone after its disk was lost at 28 s and another's at 41 s. Copies of its later entries were at that other node. The rest were not traced to a recorder.
+
+### `expired` for a collected key
+
+**A product bug, W2310.** A slave's node that has lost its disk is sent the key again, and no longer knows that it gave it out. A source that has not heard of the collection takes its word, and records `expired`. The manual has `unknown` for that.
+
+The new runs had 25 such entries. For each, the slave's node had lost a disk between the collection and the entry. It was staged with a revocation and with a short lifetime. With the disk kept, there was no such entry.
+
+### A lasting `one-copy`
+
+**A stated limit, and the judge was wrong to expect it to clear.** `docs/keepers.md` says of a bare key that "only the site has the key, and `one-copy` names the node itself".
+
+One key within a site was issued bare at 88.7 s, as its slave moved and just before the blackout. Beside a standby, a moved slave's key is not wrapped (`Ledger::keeps_wrap`), so the alarm lasts until that key is finished.
+It was collected at 104.8 s under a token, which finishes it only after a minute of collecting newer keys. The run ended at about that time.
+
+| Staged, once or twice each | The alarm |
+|---|---|
+| The slave stays | Is not raised |
+| It moves, and collects the key with no token | Clears within 1 s of that |
+| It uses a token, and collects nothing more | Is still raised 16 s later |
+| It uses a token, and goes on collecting | Clears after a minute |
+
+So the alarm outlasts the risk, by up to `key_lifetime_s` for an idle pair. The manual does not say that such a key stays bare, and its advice to repair the node's paths does not help.
+
+### Also in the new runs
+
+- Two runs changed lifetimes, which the check had not tried. In them 148 keys were still in a node's files after their own lifetime, and their source had lost a disk. That fits `ledger/terms.rs`, which gives a key that comes back the longest lifetime of its stock. **It was not traced further.**
+- A slave abroad got an unmarked key 0.5 s after `revoke` began. `docs/gateways.md` allows that until the peer has acknowledged the void.
+- One more key was not in a copy of its node's files, which a fold may have torn. It was not traced.
 
 ## Found on the way
 
