@@ -133,7 +133,7 @@ So the alarm outlasts the risk, by up to `key_lifetime_s` for an idle pair. The 
 
 ### Also in the new runs
 
-- Two runs changed lifetimes, which the check had not tried. In them 148 keys were still in a node's files after their own lifetime, and their source had lost a disk. That fits `ledger/terms.rs`, which gives a key that comes back the longest lifetime of its stock. **It was not traced further.**
+- Two runs changed lifetimes, which the check had not tried. In them 148 keys were still in a node's files after their own lifetime, and one of their nodes had lost a disk. That fits `ledger/terms.rs`, which gives a key that comes back the longest lifetime of its stock. **It was not traced further.**
 - A slave abroad got an unmarked key 0.5 s after `revoke` began. `docs/gateways.md` allows that until the peer has acknowledged the void.
 - One more key was not in a copy of its node's files, which a fold may have torn. It was not traced.
 
