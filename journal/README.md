@@ -194,6 +194,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [takeovers-after-the-loop](measurements/takeovers-after-the-loop.md): the takeover drill and overloads, once that loop was broken.
 - [commit-order-beside-0.4.0](measurements/commit-order-beside-0.4.0.md): quicker with standbys and tokens, level at takeovers, and slower without them.
 - [fresh-seeds-after-0.4.0](measurements/fresh-seeds-after-0.4.0.md): which seeds ran on which build, and what failed.
+- [figures-before-0.5.0](measurements/figures-before-0.5.0.md): what the manual had for 0.3.0, 0.4.0 and later development builds.
 - [release-0.5.0](measurements/release-0.5.0.md): that release beside 0.4.0 and the baseline, with every run.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Tidewater on 118 machines, beside their limit, and pushed until it breaks.
 
