@@ -290,6 +290,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2125](L2125.md): after `finalise` and a move, a key from 0.4.0 was refused to a SKIP slave
 - [L2271](L2271.md) (**limit**): an imported key is lost with all disks of its gateway and its slave's node
 - [L2273](L2273.md) (**limit**): a link discards its reserve when its witnesses restart together
+- [L2311](L2311.md) (**open**): audit entries are lost if a node with no standby and its recorder each lose a disk, however far apart
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -629,6 +630,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2270](W2270.md) (**open**): after a lost machine or a move, `report`'s counts can be off by its `in_doubt`
 - [W2274](W2274.md): `doctor` passed rare long stalls, and failed frequent short ones
 - [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
+- [W2310](W2310.md) (**open**): a collected key can be recorded as `expired` if its slave's node then loses its disk
 
 ## Replies that are lost
 
