@@ -47,7 +47,37 @@ With stalls of 150 to 300 ms every 3 s, 22 runs of the scripts that repeat calls
 
 **What remains.**
 
-- S23 still failed 2 of 4 runs under round 3's stalls, by a takeover in the seconds that the machines are apart.
-- P11 times a takeover, W722 and W730 stage on no refusal, and S668 allows a tenth. A long stall can fail each, and so can one that shows as `shortage`.
-- The process test `a_relayed_key_outlives_a_move_and_then_the_gateways_disk` failed once on a loaded machine, and its output was lost. It then passed 111 runs, 85 of them with stalls. **It is not traced.**
+- The next section has S23, P11, W722, W730, S668 and one process test.
 - The steps after the scripts were not repeated.
+
+## Five scripts and one process test
+
+**These changes were not kept,** and are [a patch](../unfinished/scripts-on-a-stalling-host.patch). None of these scripts has failed without imitated stalls. Three of the changes are looser, and a real-time standby could hold up other scripts on its core.
+So S23 can still fail on a stalling host, as it did in 2 of 4 runs under round 3's stalls.
+
+**Method.** Round 3's stalls, with several scripts at once on four cores, so each copy of S23 was given a different one to share. The programs were those of `bfc49af7`.
+
+| Script | Change | With stalls | Control |
+|---|---|---|---|
+| S23 | The two machines stay on one core, so a stall holds both. From 2 s before the expiry the standby has real-time priority, so the active machine's work cannot make it patient. Without the right to that, they part as before. | 8 of 8 held. Without the change, 3 of 4 did. | It has none |
+| S668 | The healthy pair calls through `Stalls.around`. **That is looser on a stalling host.** | 6 of 6, with 14 calls repeated. Up to 3 of 40 were still missed, and 4 are allowed. | Held |
+| W722, W730 | The same, and a reason's episodes are left out if they have no more calls than were repeated for it | 8 of 8 each, two of them with stalls of 200 to 350 ms every 2 s. W722 repeated one call, and W730 none. | Held |
+| P11 | None. Its check is the time itself, so any excuse would accept more of the product. | Not run | |
+
+**S23 still sees a long turn.** Every thread of the active machine but its pulse was held for 300 ms, 0.3 s or 3 s into the expiry. The new script failed on both, as the old one did at 3 s (one run each). It was not run on the code that had the bug.
+One core with no priority was not tried: by reading, the sweep would make the standby late, and a late machine waits up to 5 s.
+
+**The process test** `a_relayed_key_outlives_a_move_and_then_the_gateways_disk` failed once on a loaded machine, and its output was lost. It then passed 111 runs, and these 519. **It is not traced.**
+
+| Conditions | Passed |
+|---|---|
+| 14 at once, each on its own loopback | 160 of 160 |
+| 10 more beside those, with stalls of 50 ms to 1.2 s | 108 of 108 |
+| 10 on one loopback | 110 of 110 |
+| 10 beside those, with only the nodes held, for 50 ms to 2 s | 96 of 96 |
+| 3 at once, with only the nodes held, for 150 to 500 ms | 45 of 45 |
+
+Reading the books' catching up found no way to lose the key. A machine begins it before it opens its port, so `settle` cannot pass early. The core's handling of the pads was not read.
+The test has one gap, which no run showed: `replace_disk` does not call `note_fault`, so an `overloaded` just after it fails the test unless a core has stalled.
+
+**What remains.** A stall of about 200 ms in P11's 5 s of rekeys fails it. W722 and W730 still fail if a stall shows as `catching_up` or `shortage`.
