@@ -25,3 +25,17 @@ Three have no journal entry of their own, and none was measured:
 - `--ml-dsa` gives signatures that a quantum computer cannot forge. It is off since every caller then needs TLS 1.3 with ML-DSA.
 
 Left without such a comment are the options that choose what one command does (`--json`, `--dry-run`, `--force`, a workload's shape), the variables that size a test, and settings that are addresses or limits.
+
+## Checks that changed after `c78fcaa4`
+
+[Another review](changed-checks-for-0.5.0.md#after-c78fcaa4) has those that lost lines. This one read them too, and agrees on the four that are looser: the repeat after a host's stall, S641's wait, the search's minute of moving on, and `stalls` in `examples/doctor.sh`.
+It also read the new tests, for any that could fail at random.
+
+| Test | By reading, unless it says otherwise |
+|---|---|
+| S11's `a_site_with_almost_no_cpu` | **It had little margin.** It must show, and on two quiet cores its longest wait was as low as 1.2 s, against a limit of 1 s. This review [lengthened its pauses](../bugs/T780.md), so it now shows a site with a third of that CPU. |
+| P2201's script | It cannot fail for a fast host, since it need not show or be staged. It cannot show a fix either. |
+| `daemon/greetings.rs` | Pauses order its steps, and no clock does. Three of the four tests skip their assertion after a stall of the host, and do not say so. |
+| The scripts of S23 and S2220 | Each may fail if the host stalls for about 2 s at one moment: before the expiry, or after the SIGTERM |
+| The scripts of A2200, W2274 and W2280 | No dependence on the host's speed was found |
+| The new tests in `lab/sim` and `gateway/src/search`, and the unit tests | They use no real clock. W2145's planted bug is kept to its thread. |
