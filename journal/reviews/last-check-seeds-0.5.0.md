@@ -1,0 +1,39 @@
+# The last check of 0.5.0: fresh seeds
+
+**The check is not passed.** Of the 100,000 seeds that were due, 56,800 ran on the release build of `bfc49af7`, and 17 failed. A seed is its range times 2⁴⁰, plus an offset. By range, that is 3,900 in each of 0, 1, 2, 3, 4, 5, 8 and 9; 3,800 in each of 10, 11 and 12; 3,700 in 20; 3,500 in each of 32, 37 and 52.
+
+| Offsets from | Seeds |
+|---|---|
+| 1,800,000,000 | 25,100 |
+| 1,900,000,000 | 11,700 |
+| 2,000,000,000 | 10,200 |
+| 2,100,000,000 | 9,800 |
+
+The seeds are not all independent. Ranges 1, 9, 10, 32, 37 and 52 take the trial of a seed in another range and change a part of it, so some replay nearly the same run. That is why a row can have several seeds.
+
+A model traced these failures. It changed no code, and tried no fix. `keybraid search --seed N --trace` replays each.
+
+**Traced** means that the trace shows the cause. **Guessed** means that the seed only fits the issue. "Budget" is the search's own verdict on the [fault budget](../../docs/threat-model.md#the-fault-budget).
+"0.4.0" is the same seed on that release's build. Timing differs between builds, so a pass there does not show that the bug is younger. **No new issue here has a page or a test.**
+
+## Wrong answers, and key
+
+| Seed | Failure | Issue | Certainty | Budget | 0.4.0 | Evidence |
+|---|---|---|---|---|---|---|
+| 1800000008, 9897404649992, 35186172088840 | A retry gets new keys | New: the judge's excuse is too narrow | The first is traced | Past | Pass | Source and destination both come back from old copies, so the key's bytes are lost, which the judge excuses. The source gets the deed back from its recorder at 29.7 s and ends it at 32.9 s. The slave gets 400, and the master's retry at 93.5 s gets new keys. No design could give the same bytes, but the judge excuses new keys only if the recorder's disk went too. The first also fails on `c78fcaa4`. |
+| 1800000607, 1101311628383 | The same | [L782](../bugs/L782.md) | Traced | Past | Pass | The recorder is down from 24.18 to 25.18 s. A site with a standby serves keys within itself meanwhile, with no deposit at a keeper, and both its machines get old disks at 24.85 s. By its code, the judge counts a recorder that was only sent the deed. |
+| 3300334884904 | The same | L782 | Traced | Past | Passes | The recorder has come back with an old disk, and confirms nothing from 21.2 to 21.9 s. A site with a standby serves the call at 21.43 s, and both its machines get old disks at 21.65 s. |
+| 4399846512664 | `KeyBytesReused`, for three keys | New | **Not traced: it passes under `--trace`** | Past | Passes | Each key follows a moved slave, and is cut from a span of 0 bytes. Such a span reuses no byte, but where it comes from was not found, and the run ends there. Without a trace it failed in every replay. That a trace changes a run is a bug of its own. |
+| 8797893023691 | A collected key is still stored 27 s later | New | Events traced, cause not found | Within | Passes | A slave moves twice, and collects the key at its source, which is now its home. The home in between has a copy. It asks the source every 5 s, and gets no answer to that. |
+
+## Waits and refusals
+
+| Seed | Failure | Issue | Certainty | Budget | 0.4.0 | Evidence |
+|---|---|---|---|---|---|---|
+| 10997016277983 | A site hands over no key for 3.4 s | New | Events traced, cause not found | Within | Passes | Syncs take 50 ms. The standby's disk hangs as the active machine is paused for 0.2 s. The standby begins a ballot, and the active machine outbids it. All five witnesses' promises reach it at 5.96 s, but it proposes only after its next periodic question, at 8.89 s. On 0.4.0's build the standby begins no ballot. |
+| 57176404644550 | Two pairs' retries get `catching_up` until the run ends, 37 s later | New, and like the cost of [K789](../bugs/K789.md) | Events traced, cause guessed from the code | Within | Fails | The source comes back with an old disk, and the slaves are recovered to another node. The keys are back at 19.7 s. The source has probably erased the mask of their deeds' vouchers by then, since only a wrapped key holds a mask back. `untie_if_foreign` would then hold each retry until its keys end. Masks last 1 s here, and 6 hours by default. With the default, as seed 21992032555718, it passes. |
+| 10996916278093 | A pair gets no keys | [P531](../bugs/P531.md), but for every call | One call traced | Within | Fails | It asks for 128 keys within its site. Syncs take 50 ms, and its line has a round trip of 60 ms, 10 Mbit/s and 1% loss. The recorder's and a keeper's confirmations come after 198 ms, and the call is refused after 190. Its calls have no token. Why a later one does not get the refused one's keys ([L1541](../bugs/L1541.md)) was not traced. |
+| 3300434883382 | A slave cannot collect a key for 32 s | [S60](../bugs/S60.md) | Partly traced | Past | Fails | Keys of 940 bytes follow a moved slave, and one of the two paths has a link of 12.8 kbit/s. Both holders say that the key is coming. Others arrive at 13.6, 22.0 and 39.1 s, while the slave's node goes on shipping key of its own. |
+| 8797893022323 | Three calls are refused after 203 to 219 ms | [P1265](../bugs/P1265.md) | Traced | Past | Passes | A restarted node's first turn takes 49 ms, and commits about 53,000 records. |
+| 9897504650410 | Calls are answered after 211 and 235 ms | P1265 or [P560](../bugs/P560.md) | Guessed, not traced | Past | Fails | It has about 30,000 keys. |
+| 21992232555851, 10997116278091, 57176604644683 | A lost site is not recovered in 10 s | New | The first is partly traced | Within | Fail | The network is a ring of four. When the site is destroyed, at 4.4 s, its view names one witness, which is also its recorder. No node hails it. Why it has only one was not found. |
