@@ -169,6 +169,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [features-and-protocol-for-0.5.0](reviews/features-and-protocol-for-0.5.0.md): a model's trials of HSMs and diagnosis, and its recorded clients under faults.
 - [commit-order-and-hub](reviews/commit-order-and-hub.md): a model's reading of those changes, and of the last changed checks.
 - [last-check-0.5.0](reviews/last-check-0.5.0.md): recorded clients under faults and through upgrades, on the last build of release 0.5.0.
+- [last-check-seeds-0.5.0](reviews/last-check-seeds-0.5.0.md): its fresh seeds, and each that failed.
 - [last-check-scripts-0.5.0](reviews/last-check-scripts-0.5.0.md): the older scripts, the audit, installing, and the switches that are off.
 
 ## Measurements

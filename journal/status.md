@@ -6,7 +6,7 @@ Where each issue stands at release 0.5.0. Its figures and its last check are of 
 
 1. **A loss and two wrong answers are open, with no attempt:** [L2311](bugs/L2311.md), [W2310](bugs/W2310.md) and [W2270](bugs/W2270.md). They are in the audit trail and the reports, and affect no key. The first two pages have a design.
 2. [K2120](bugs/K2120.md) is open, after an attempt that failed.
-3. The last check's [stalls that have no page](reviews/last-check-seeds-0.5.0.md), and the [hard cases on separate machines](measurements/where-the-time-goes.md#the-hard-cases).
+3. The last check's [failed seeds, of which several are new and have no page](reviews/last-check-seeds-0.5.0.md), and the [hard cases on separate machines](measurements/where-the-time-goes.md#the-hard-cases).
 4. **A rekey makes seven round trips where four are needed, and an heir starts with no bound keys.** [That table](measurements/where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) has what might remove each.
 5. Why 1,000 nodes [miss more than they did](measurements/continent.md#again-before-050).
 
@@ -34,9 +34,9 @@ None of the six points is met.
 | Point | Last measured |
 |---|---|
 | 1. The drill | [0, 0 and 2](measurements/release-0.5.0.md#takeovers) of 135,000 missed. On separate machines, 48 kills in turn cost 211, and all at once about 750. |
-| 2. 70% of the peak | [Traced, and about halved](decisions/takeover-at-the-peak.md), on a busy host. A pause still costs about 2,000 rekeys. |
+| 2. 70% of the peak | [Traced, and about halved](decisions/takeover-at-the-peak.md) in a smaller case on a busy host. On the release, four faults cost [6,947 to 14,151](measurements/release-0.5.0.md#faults-at-70-of-the-peak) rekeys. |
 | 3. A million keys | A kill costs 97 ms, a hand-over 295 ms and a restart 4.8 s, in [single runs](decisions/takeover-with-a-backlog.md) of an earlier build |
-| 4 and 5. Twice capacity, and reconnecting | [Missed](measurements/release-0.5.0.md). Five times was not tried. |
+| 4 and 5. Twice capacity, and reconnecting | [24% to 49% of capacity is served](measurements/release-0.5.0.md#past-capacity), and 3,624 to 6,123 calls hang in a reconnection. Five times was not tried. |
 | 6. The README's stops | Not tried: S90, P3, P4, P51, P52, P410, P460, P560 and P1265 |
 
 ## 69: one commit order
@@ -84,7 +84,7 @@ Each point is [shown](reviews/features-and-protocol-for-0.5.0.md), with SoftHSM2
 
 ## 74: diagnosis
 
-Each point is shown. [`doctor`](decisions/diagnosis.md) agreed with a drill on 19 of 21 loads, with either form. Where it did not, the drill's longest rekey was within 30 ms of the 200. Stalls over 12 s apart may pass `--config`.
+Each point is shown. [`doctor`](decisions/diagnosis.md) agreed with a drill on 19 of 21 loads, in each of its forms. Where it did not, the drill's longest rekey was within 30 ms of the 200. Stalls over 12 s apart may pass `--config`.
 
 ## 75: checks, manual and last build
 
