@@ -1,13 +1,14 @@
 # The last check of 0.5.0: fresh seeds
 
-**The check is not passed.** Of the 100,000 seeds that were due, 56,800 ran on the release build of `bfc49af7`, and 17 failed. A seed is its range times 2⁴⁰, plus an offset. By range, that is 3,900 in each of 0, 1, 2, 3, 4, 5, 8 and 9; 3,800 in each of 10, 11 and 12; 3,700 in 20; 3,500 in each of 32, 37 and 52.
+**The check is not passed.** Of the 100,000 seeds that were due, 83,500 ran on the release build of `bfc49af7`, and 22 failed. A seed is its range times 2⁴⁰, plus an offset. By range, that is 5,900 in each of 0 and 1; 5,800 in 2; 5,700 in 3; 5,600 in each of 4, 5, 8 and 9; 5,400 in each of 10, 11, 12, 20, 32, 37 and 52.
 
 | Offsets from | Seeds |
 |---|---|
-| 1,800,000,000 | 25,100 |
-| 1,900,000,000 | 11,700 |
-| 2,000,000,000 | 10,200 |
-| 2,100,000,000 | 9,800 |
+| 1,800,000,000 | 30,800 |
+| 1,900,000,000 | 18,300 |
+| 2,000,000,000 | 17,300 |
+| 2,100,000,000 | 16,900 |
+| 2,200,000,000 | 200 |
 
 The seeds are not all independent. Ranges 1, 9, 10, 32, 37 and 52 take the trial of a seed in another range and change a part of it, so some replay nearly the same run. That is why a row can have several seeds.
 
@@ -23,7 +24,7 @@ A model traced these failures. It changed no code, and tried no fix. `keybraid s
 | 1800000008, 9897404649992, 35186172088840 | A retry gets new keys | New: the judge's excuse is too narrow | The first is traced | Past | Pass | Source and destination both come back from old copies, so the key's bytes are lost, which the judge excuses. The source gets the deed back from its recorder at 29.7 s and ends it at 32.9 s. The slave gets 400, and the master's retry at 93.5 s gets new keys. No design could give the same bytes, but the judge excuses new keys only if the recorder's disk went too. The first also fails on `c78fcaa4`. |
 | 1800000607, 1101311628383 | The same | [L782](../bugs/L782.md) | Traced | Past | Pass | The recorder is down from 24.18 to 25.18 s. A site with a standby serves keys within itself meanwhile, with no deposit at a keeper, and both its machines get old disks at 24.85 s. By its code, the judge counts a recorder that was only sent the deed. |
 | 3300334884904 | The same | L782 | Traced | Past | Passes | The recorder has come back with an old disk, and confirms nothing from 21.2 to 21.9 s. A site with a standby serves the call at 21.43 s, and both its machines get old disks at 21.65 s. |
-| 4399846512664 | `KeyBytesReused`, for three keys | New | **Not traced: it passes under `--trace`** | Past | Passes | Each key follows a moved slave, and is cut from a span of 0 bytes. Such a span reuses no byte, but where it comes from was not found, and the run ends there. Without a trace it failed in every replay. That a trace changes a run is a bug of its own. |
+| 4399846512664 | `KeyBytesReused`, for three keys | New | **Not traced: it passes under `--trace`** | Past | Passes | Each key follows a moved slave, and is cut from a span of 0 bytes. Such a span reuses no byte. By another model's reading it is a false alarm: `on_arrived` in `restoring.rs` lists a head and a tail for each part even if one is empty, and the judge forgets a shipment that is used up. That is not shown, and the run ends there. Every replay without a trace fails alike, at 17.287, 17.343 and 17.492 s. Why a trace changes the run is not explained. |
 | 8797893023691 | A collected key is still stored 27 s later | New | Events traced, cause not found | Within | Passes | A slave moves twice, and collects the key at its source, which is now its home. The home in between has a copy. It asks the source every 5 s, and gets no answer to that. |
 
 ## Waits and refusals
@@ -37,3 +38,15 @@ A model traced these failures. It changed no code, and tried no fix. `keybraid s
 | 8797893022323 | Three calls are refused after 203 to 219 ms | [P1265](../bugs/P1265.md) | Traced | Past | Passes | A restarted node's first turn takes 49 ms, and commits about 53,000 records. |
 | 9897504650410 | Calls are answered after 211 and 235 ms | P1265 or [P560](../bugs/P560.md) | Guessed, not traced | Past | Fails | It has about 30,000 keys. |
 | 21992232555851, 10997116278091, 57176604644683 | A lost site is not recovered in 10 s | New | The first is partly traced | Within | Fail | The network is a ring of four. When the site is destroyed, at 4.4 s, its view names one witness, which is also its recorder. No node hails it. Why it has only one was not found. |
+| 8798193022912 | A pair gets no keys | None known | Calls traced, cause not found | Past | Passes | A critical pair asks for keys of 1,024 bytes, over lines with a round trip of 150 ms. After the last fault, nearly all its calls get `shortage`. |
+
+## Not traced
+
+These failed too late.
+
+| Seed | The search says |
+|---|---|
+| 2200823257463 | Hang at 14.000 s: after losing a machine at each site, pair 5 missed a rekey at 7.726 s |
+| 10996916279687 | Hang at 14.000 s: after losing a machine at each site, pair 4 missed a rekey at 7.190 s |
+| 35186272089906 | Hang at 14.000 s: after losing a machine at each site, pair 6 missed a rekey at 8.094 s |
+| 3300534884527 | KeyMismatch at 22.265 s: pair 0's retry did not get 19dd02dd-a580-8000-9000-e4cd0cfc3aab again |
