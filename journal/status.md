@@ -4,7 +4,7 @@ Where each issue stands at release 0.5.0. Its figures and its last check are of 
 
 ## First
 
-1. **A loss and two wrong answers are open, with no attempt:** [L2311](bugs/L2311.md), [W2310](bugs/W2310.md) and [W2270](bugs/W2270.md). They are in the audit trail and the reports, and affect no key. The first two pages have a design.
+1. **A loss, a leak and four wrong answers are open, with no attempt.** [W2320](bugs/W2320.md), [W2321](bugs/W2321.md) and [K2322](bugs/K2322.md) come after moves, and the last two are not traced. [L2311](bugs/L2311.md), [W2310](bugs/W2310.md) and [W2270](bugs/W2270.md) are in the audit trail and the reports, and affect no key.
 2. [K2120](bugs/K2120.md) is open, after an attempt that failed.
 3. The last check's [failed seeds, of which several are new and have no page](reviews/last-check-seeds-0.5.0.md), and the [hard cases on separate machines](measurements/where-the-time-goes.md#the-hard-cases).
 4. **A rekey makes seven round trips where four are needed, and an heir starts with no bound keys.** [That table](measurements/where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) has what might remove each.
@@ -15,7 +15,7 @@ Where each issue stands at release 0.5.0. Its figures and its last check are of 
 | Outcome since `c78fcaa4` | Bugs |
 |---|---|
 | Fixed | K2146, A2200, W2210, W2274, W2280, and the stops S2212, S2220, S2300 and P2250. W2145 has a scripted test. |
-| **Open** | K2120, L2311, W2270 and W2310 |
+| **Open** | K2120, K2322, L2311, W2270, W2310, W2320 and W2321 |
 | **Four more limits than the nine** | [W1262](bugs/W1262.md), [W2080](bugs/W2080.md), [L2271](bugs/L2271.md) and [L2273](bugs/L2273.md) |
 | Newly listed stops and refusals | S2272, P2201 and P2213 |
 
@@ -24,7 +24,7 @@ Where each issue stands at release 0.5.0. Its figures and its last check are of 
 | 1. Tests, and someone else has tried to break each change | Mostly: see [the last check](reviews/last-check-0.5.0.md#not-tried). S2300 was read, and has not run on a large network. A190's script never failed here, so which of [A2200](bugs/A2200.md)'s gaps CI met is not known. |
 | 2. Sending before a commit is ruled out by type | For messages and replies. [The outbox](decisions/outbox.md) lists what no type holds. |
 | 3. Only the nine limits are left | No: see above |
-| 4. The judges, and 30,000 fresh seeds | T780 is open, for P2201. The [seeds](reviews/last-check-seeds-0.5.0.md) have run. Some give a retry new keys past the fault budget, which the judge does not excuse. |
+| 4. The judges, and 30,000 fresh seeds | T780 is open, for P2201. **Not met:** the [seeds](reviews/last-check-seeds-0.5.0.md) found W2320, W2321 and K2322. Fourteen more give a retry new keys past the fault budget. |
 | 5. The main job runs | [Met](measurements/release-0.5.0.md), with a head start of 25 s. The earlier misses, after one of 10 s, were probably [a burst at the start](decisions/direct-calls.md#the-misses), which is still there. |
 
 ## 68: takeovers and overload
@@ -95,7 +95,7 @@ Each point is shown. [`doctor`](decisions/diagnosis.md) agreed with a drill on 1
 | 3. Lengths | The README, the manual and the changelog are within theirs. Most of what left the manual moved beside the code or to the journal. |
 | 4. Figures | [Done](../docs/performance.md). Four are from development builds, and say so. |
 | 5. The promises | [257,448 keys under faults](reviews/last-check-0.5.0.md), and only C17 lost any. It led to L2311 and W2310. **It did not judge the 200 ms.** 148 keys that outlived a changed lifetime are not traced. |
-| 6. Scripts, audit and seeds | **Not passed.** [The audit](reviews/last-check-scripts-0.5.0.md) exits with 1, for connections that were refused up to 2.2 s after a blackout. 317 of 335 older scripts pass, and four of the rest were not run. [The seeds](reviews/last-check-seeds-0.5.0.md) have failures. |
+| 6. Scripts, audit and seeds | **Not passed.** [The audit](reviews/last-check-scripts-0.5.0.md) exits with 1, for connections that were refused up to 2.2 s after a blackout. 317 of 335 older scripts pass, and four of the rest were not run. Of 100,100 [seeds](reviews/last-check-seeds-0.5.0.md), 36 failed, and many of those are not traced. |
 | 7. Upgrades | Six runs went from 0.4.0, back and up again under load, and lost nothing. Each older release's data opens. |
 | 8. Installing | The demo passes from a git URL and from the unpacked package, on two cores. **`cargo test --workspace` has not run whole on two cores.** All but the simulator's programs have. |
 

@@ -102,6 +102,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2141](K2141.md): a moved slave's new home keeps a finished key that a silent holder knew of
 - [K2143](K2143.md): a retired gateway's IDs go to other pairs
 - [K2146](K2146.md): after a lost disk, read keys beyond a stock's newest 2,048 stayed stored until they expired
+- [K2322](K2322.md) (**open**): after two moves, a collected key can stay stored at its slave's former home
 
 ## Saved data is lost
 
@@ -631,6 +632,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2274](W2274.md): `doctor` passed rare long stalls, and failed frequent short ones
 - [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
 - [W2310](W2310.md) (**open**): a collected key can be recorded as `expired` if its slave's node then loses its disk
+- [W2320](W2320.md) (**open**): a slave that has just moved to its master's site can get 401 from the standby
+- [W2321](W2321.md) (**open**): a retry can get new keys after both applications have moved off a dead node
 
 ## Replies that are lost
 

@@ -17,7 +17,7 @@ The seeds are not all independent. Ranges 1, 9, 10, 32, 37 and 52 take the trial
 A model traced the failures as far as the tables say. It changed no code, and tried no fix. `keybraid search --seed N --trace` replays each.
 
 **Traced** means that the trace shows the cause. **Guessed** means that the seed only fits the issue. "Budget" is the search's own verdict on the [fault budget](../../docs/threat-model.md#the-fault-budget).
-"0.4.0" is the same seed on that release's build. Timing differs between builds, so a pass there does not show that the bug is younger. **No new issue here has a page or a test.**
+"0.4.0" is the same seed on that release's build. Timing differs between builds, so a pass there does not show that the bug is younger. Three new issues have since been given a page and a test: [W2320](../bugs/W2320.md), [W2321](../bugs/W2321.md) and [K2322](../bugs/K2322.md). **The other new ones have neither.**
 
 ## Wrong answers, and key
 
