@@ -103,6 +103,17 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2143](K2143.md): a retired gateway's IDs go to other pairs
 - [K2146](K2146.md): after a lost disk, read keys beyond a stock's newest 2,048 stayed stored until they expired
 - [K2322](K2322.md) (**open**): after two moves, a collected key can stay stored at its slave's former home
+- [K2503](K2503.md) (**open**): `revoke` does not erase uncollected keys within a lost site
+- [K2530](K2530.md) (**open**): after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
+- [K2531](K2531.md) (**open**): a restart undoes a lower `key_lifetime_s` for keys that were issued under it
+- [K2532](K2532.md) (**open**): one late collection and one orderly restart start the minute again for all newer keys that were read under a token
+- [K2567](K2567.md) (**open**): a reload that lowers the proxy's `max_age_s` does not bind the key in force
+- [K2651](K2651.md): a key outlives its lifetime by ten minutes once its master's node has lost its disk
+- [K2852](K2852.md) (**open**): `revoke` does not erase keys that came back from a stopped copy
+- [K2853](K2853.md) (**open**): after a move, a new key from one master starts the minute again for another master's read keys
+- [K2857](K2857.md) (**open**): a move starts the minute again if the master's node is away for 30 s
+- [K2871](K2871.md) (**open**): 0.4.0's `finalise` skips the upgrade's steps, and a foreign slave gets one key under two IDs
+- [K2875](K2875.md) (**open**): `storage-key` moves a key that was linked to another device into the bundle, without a word
 
 ## Saved data is lost
 
@@ -292,6 +303,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2271](L2271.md) (**limit**): an imported key is lost with all disks of its gateway and its slave's node
 - [L2273](L2273.md) (**limit**): a link discards its reserve when its witnesses restart together
 - [L2311](L2311.md) (**open**): audit entries are lost if a node with no standby and its recorder each lose a disk, however far apart
+- [L2562](L2562.md) (**open**): after a dead connection, the Java client loses its last key in an `abort` or a crash
+- [L2565](L2565.md) (**open**): the end of a reply is lost if its reader has half-closed, and stops reading for some minutes
+- [L2590](L2590.md) (**open**): while the far device is down for seconds, a link draws and drops the near one's whole store, uncounted
+- [L2850](L2850.md) (**open**): after a takeover, an acknowledged key expires early, and its slave gets 400
+- [L2856](L2856.md) (**open**): `retire-node` loses a key within a silent node, if its one neighbour is back on a very recent copy
+- [L2870](L2870.md) (**open**): applying the Kubernetes manifests takes running pods' keys away, so they cannot start again
+- [L2872](L2872.md) (**open**): Python's `close` finishes a key that a cancelled collection never returned
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -402,6 +420,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1746](A1746.md): a stopped gateway retires with voids owed, after a `restrict`
 - [A1960](A1960.md): a machine whose key's token is away heard of no revocation, and served revoked applications over open connections
 - [A2200](A2200.md): a revoked application gets a key as a cut heals
+- [A2592](A2592.md) (**open**): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
+- [A2873](A2873.md) (**open**): the Java client takes keys from servers whose certificates the Rust client refuses
 
 ## Wrong answers
 
@@ -634,6 +654,27 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2310](W2310.md) (**open**): a collected key can be recorded as `expired` if its slave's node then loses its disk
 - [W2320](W2320.md) (**open**): a slave that has just moved to its master's site can get 401 from the standby
 - [W2321](W2321.md) (**open**): a retry can get new keys after both applications have moved off a dead node
+- [W2500](W2500.md) (**open**): a master that moves away and back within 3 s of a refused call gets a lower ID
+- [W2501](W2501.md) (**open**): after one old or lost disk, a retry gets a second key although the recorder has its token
+- [W2571](W2571.md) (**open**): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
+- [W2598](W2598.md) (**open**): a peer's key is taken under an ID that one of our own pairs has, so one ID goes to two pairs
+- [W2600](W2600.md) (**open**): a void of all is answered `voided` while all but the latest 1,024 keys can still be collected
+- [W2621](W2621.md) (**open**): `explain` says that nothing was wrong in a period when the pair was refused at a node that it has since left
+- [W2622](W2622.md) (**open**): an application whose certificate has expired gets no keys, and `explain`, `doctor` and `status` say that all is well
+- [W2623](W2623.md) (**open**): `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
+- [W2624](W2624.md): for a read-only bundle, a second `storage-key --no-wait` exits with 0 and makes no new key
+- [W2625](W2625.md) (**open**): a restored directory has no Kubernetes manifests, and no later change writes them
+- [W2741](W2741.md) (**open**): in a pod, a node whose sync has failed is restarted on the same disk, and `status` is clean
+- [W2760](W2760.md) (**open**): `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
+- [W2761](W2761.md) (**open**): ten seconds of 401s page the operator nearly a minute after they have ended
+- [W2762](W2762.md) (**open**): after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
+- [W2763](W2763.md) (**open**): a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
+- [W2851](W2851.md) (**open**): a retry gets a second key after the new home's lifetime, while the first still waits
+- [W2854](W2854.md) (**open**): W2501 also gives a second key to a retry within a site that has a recovery node
+- [W2855](W2855.md) (**open**): W2500's falling ID also comes with far keepers, and with `evacuate --back`
+- [W2874](W2874.md) (**open**): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
+- [W2876](W2876.md) (**open**): `node --check` and `doctor` pass a storage key that does not open the data
+- [W2878](W2878.md) (**open**): between a move's two proposals, a slave does collect new keys, against the manual
 
 ## Replies that are lost
 
@@ -842,6 +883,33 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2220](S2220.md): SIGTERM while the standby was held up stopped the site
 - [S2272](S2272.md) (**open**): tokens wait if a master's emptied former home and its new one's disk are lost
 - [S2300](S2300.md): a stream of changes can hold up `admin` for minutes in a large network
+- [S2417](S2417.md) (**open**): one short stall of the standby, and then a kill, stops the site
+- [S2418](S2418.md) (**open**): a cut that reaches the partner first stops the site, even before the machine dies
+- [S2560](S2560.md) (**open**): one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
+- [S2564](S2564.md) (**open**): a full proxy with many services runs out of open files, and then stops for good
+- [S2566](S2566.md) (**open**): the proxy never notices that a program's machine has gone, and defeats the other program's keepalive
+- [S2568](S2568.md) (**open**): rounds that the slave cannot finish fill the pair's quota, and stop a proxy or tunnel long after the repair
+- [S2572](S2572.md) (**open**): when the calling proxy stops, a target with unread input is never reset, and its write hangs
+- [S2594](S2594.md) (**open**): after a peer's outage, a master that sends tokens gets `quota` for all its pairs until the refused calls' keys expire
+- [S2595](S2595.md) (**open**): after a slow spell at the far gateway, all of a master's pairs stay stopped until keys that nobody was given expire
+- [S2599](S2599.md) (**open**): a slow device that keeps up with its link gives no key at all while it has a backlog
+- [S2620](S2620.md) (**open**): a `renew` that misses a machine with its key in an HSM blocks that machine's renewals, and every later change exits with 1
+- [S2626](S2626.md) (**open**): `replace` exits with 0 but makes a bundle that cannot start, if `node.toml` names the machine's key by a URI
+- [S2627](S2627.md) (**open**): two machines that run `storage-key --wrap` at once can leave one, which exited with 0, unable to open its data
+- [S2629](S2629.md): once a lost site is retired, moving either application stops retries for its keys within the site
+- [S2650](S2650.md) (**open**): a recovery node is accepted for a site that can never be recovered, and nothing says so
+- [S2700](S2700.md) (**open**): calls hang for seconds in a takeover by a machine that restarted 3 s before
+- [S2730](S2730.md) (**open**): the disruption budget lets a site's second machine be evicted while its first has no pod
+- [S2731](S2731.md) (**open**): eight calls that an outage has left waiting keep a machine from its token after that is back
+- [S2732](S2732.md) (**open**): after one failed `C_Finalize`, a machine never initialises its token's module again
+- [S2733](S2733.md) (**open**): a machine whose token takes 400 ms or more for a signature does not rejoin after a restart
+- [S2735](S2735.md) (**open**): a removed machine's pod stays in the cluster and spends the disruption budget, so no other pod can be evicted
+- [S2736](S2736.md): each command leaves its session open in the token, so a shell loop uses up a small HSM's sessions
+- [S2738](S2738.md) (**open**): a Python client with a wrong key label ends its program's own sessions with the token
+- [S2739](S2739.md) (**open**): the package's upgrade fails if a tunnel agent's PIN is a systemd credential
+- [S2740](S2740.md) (**open**): after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
+- [S2821](S2821.md) (**open**): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
+- [S2822](S2822.md) (**open**): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
 
 ## Not served in 200 ms, or not refused at once
 
@@ -961,6 +1029,36 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2201](P2201.md) (**open**): past its capacity, a gateway serves few rekeys in time
 - [P2213](P2213.md) (**open**): with slow disks, takeovers at several sites can be followed by a false shortage
 - [P2250](P2250.md): an heir waited for the hung disk that its partner had given way for
+- [P2430](P2430.md) (**open**): at 70% of the peak, a takeover is found late, its heir is busy with chores, and callers do not come
+- [P2431](P2431.md) (**open**): an heir needs about 12 round trips for its first key of a near stock
+- [P2432](P2432.md) (**open**): a paused hub's long refusals could not be staged
+- [P2433](P2433.md) (**open**): clients stay with the standby, and ask an heir too late
+- [P2435](P2435.md) (**open**): at 70% of the peak, a stall of 60 to 150 ms costs thousands of rekeys
+- [P2502](P2502.md) (**open**): after a recovery and a move, a retry for a key within the lost site gets only `catching_up`
+- [P2561](P2561.md) (**open**): new connections are reset, not kept waiting, while only the called proxy lacks a key
+- [P2563](P2563.md): one dead handshake shuts the Java client out of a healthy node for 10 s
+- [P2569](P2569.md) (**open**): a caller that no `[[inbound]]` lists waits 15 s, and the called proxy logs nothing
+- [P2570](P2570.md) (**open**): a shared Java client fails a call after its kept connections die, since it retries on another dead one
+- [P2591](P2591.md) (**open**): a master's extension of 2,026 to 2,048 bytes gets `peer_unreachable` for ever between two Keybraid networks
+- [P2593](P2593.md) (**open**): revoking one application stops all other pairs across its gateway for seconds, and again every 9 s while voids are owed
+- [P2596](P2596.md) (**open**): when about 130 pairs' far node is down, healthy pairs from the same node are refused too
+- [P2597](P2597.md) (**open**): a revocation's voids spend all of another Keybraid's lower `max_keys_per_s`, so other pairs miss most rekeys
+- [P2601](P2601.md) (**open**): across a gateway, a busy pair's retry is refused after seconds, not after a minute
+- [P2628](P2628.md) (**open**): while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
+- [P2630](P2630.md) (**open**): a machine whose token is away passes `/servingz`, so the balancer sends it every new connection and each one fails
+- [P2670](P2670.md) (**open**): the project's client asks an overloaded node seven times in a second, so an overload serves almost no normal pair
+- [P2734](P2734.md): when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
+- [P2737](P2737.md) (**open**): three common kinds of key in a token are refused, with only a PKCS#11 code
+- [P2790](P2790.md): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
+- [P2791](P2791.md): refusals go on for up to 40 s after a rush, on steady links with 12% to spare
+- [P2792](P2792.md): a bulk pair is refused while a longer path has key that nobody wants
+- [P2793](P2793.md): in a shortage, a modest pair with large keys loses a third or more of them
+- [P2794](P2794.md): altering frames on two links by turns stops a site, although one is always clean
+- [P2795](P2795.md): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
+- [P2796](P2796.md): bulk is refused at 90% of the bound, although every link holds two minutes of key
+- [P2820](P2820.md) (**open**): when a backlog is revoked or expires at once, all other pairs at its site stop for seconds
+- [P2823](P2823.md) (**open**): a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
+- [P2877](P2877.md) (**open**): a wrapped `second-mask.key` in the directory makes its node refuse each change of the map
 
 ## Checks that judge wrongly
 

@@ -1,0 +1,21 @@
+# K2530: after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
+
+**Known issue.** No fix has landed.
+
+**Found by** a model checking a record of clients.
+
+**Promises.** KEY18 (a restart only starts a key's time again), SVC6 and SEC11. Unlike K2403, it needs no change of lifetime.
+
+**Takes.** One ordinary fault: an old or empty disk, or a second copy, at the master's node.
+
+**Steps.** Every node runs with `key_lifetime_s = 6` from its first start. Alice takes a key. Kill `west`, empty its data folder and start it. Bob asks 25 s later.
+
+**Expected** 400. **Got** the key. In a longer run, keys were given 602 s after the restart, and refused at 610 s.
+
+**How often.** 3 of 3 runs. The control, which keeps the disk, held in 2 of 2. Under load, such keys were collected late, and were in decrypted copies of data folders. That included keys with a token, and peers' keys after a gateway's lost disk.
+
+**Cause, traced by reading.** `Ledger::restore` (`crates/site/core/src/stock/ledger/mod.rs`) enters a key that has come back through `HeldKey::new`. That sets `may_be_issued_later` whenever the key has no owner, as here. `Terms::expiry` (`terms.rs`) then adds `UNISSUED_LIFETIME`, 600 s. That margin suits a destination, which cannot see a key issued. But a source issues only keys that its own run has bound.
+
+**Fix.** Clear the flag in `restore` when this node is the stock's source, as is done for guests. Look at the other callers of `HeldKey::new` that run at a source, such as recalled deeds.
+
+**Test.** `bugs/cases/k2530_lifetime_after_a_lost_disk.py`.

@@ -1,0 +1,17 @@
+# P2432: a paused hub's long refusals could not be staged
+
+**Known issue.** No fix has landed.
+
+**Found by** a model testing failover.
+
+**Promise.** DSK27. **Takes** one fault, on separate machines.
+
+**Steps.** A hub with 2,500 calls a second and 12 or 24 peers has its active machine paused for 3 s. Expected and got: no miss after the first second.
+
+**How often.** It showed in none of 8 pauses on real processes, with round trips of 2 to 10 ms and supplies of 1.4 and 2.5 times the demand. Nor did it in the simulator, where Tidewater at four times its load had each site paused in turn: four runs missed 6 of 1,440,000 rekeys.
+
+**Cause.** Unknown. It was seen at `89a8fba2`, before waiting calls shared a bind. One guess is P2430's loop: the heir's chores build a queue, and the line's pressure then falls by only a third each second, so refusals outlast the queue.
+
+**Fix.** None. The script is only a guard, and has never failed. Run the case again on separate machines, and record the reason of each refusal.
+
+**Test.** `bugs/cases/p2432_paused_hub.py`.

@@ -1,0 +1,23 @@
+# P2591: a master's extension of 2,026 to 2,048 bytes gets `peer_unreachable` for ever between two Keybraid networks
+
+**Known issue.** No fix has landed.
+
+**Found by** a model testing gateways and devices.
+
+**Promise.** GW21: extensions may take 2 KiB a key each way. Also B8: the refusal names a false cause.
+
+**Takes** plain use, near a stated limit.
+
+**Steps.** Join two networks. Alice calls `enc_keys` for Zoe, with an `extension_optional` whose JSON has 2,040 bytes.
+
+**Expected.** 200, or a final 400.
+
+**Got.** 503 `peer_unreachable` on every try, so a client retries without end. `status` says "far end down" for the pair. By size: 2,025 bytes gets 200; 2,026, 2,030, 2,040 and 2,048 get 503; 2,049 gets 400.
+
+**How often.** Every call, in 2 runs. The control, with 2,000 bytes, held.
+
+**Cause (read; the boundary fits exactly).** In `crates/site/gateway/src/messages.rs`, `to_pass_on` measures the members alone. The receiving gateway's `Keys::extensions` measures them inside `{"extension_optional":…}`, which adds 23 bytes, and answers 400. `Gateway::send` (`export.rs`) turns that into `peer_unreachable`, and also drops the pair's ready keys.
+
+**Fix.** Measure the same text at both ends: leave the wrapper out of the count in `Keys::extensions`. By the same reading, another vendor's `extension` of 2,035 to 2,048 bytes gets 400, against GW20.
+
+**Test.** `bugs/cases/p2591_extension_near_the_limit.py`.

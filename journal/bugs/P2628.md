@@ -1,0 +1,25 @@
+# P2628: while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
+
+**Known issue.** No fix has landed.
+
+**Found by** a model testing the operator's tools.
+
+**Promise.** HSM8: rekeys go on over open connections. HSM10 allows changes meanwhile.
+
+**Takes.** One ordinary fault, and an operator's `revoke-cert` during it.
+
+**Steps.** `east` has its key in a token, which hangs. Alice and Bob rekey over open connections, at a third of the links' rate. Run `revoke-cert` for a third application's certificate.
+
+**Expected.** Rekeys go on.
+
+**Got.** `east` draws no more link key. Once its reserves are spent, calls get `shortage`: 50 of 50 after 35 s, with `reserve_s = 5`. A default reserve would last longer. Its only alarm is `hsm-down`, not `no-key`, and `/readyz` gives 200. In a run with a healthy standby, intake stopped too, and no hand-over came in 50 s. It draws again once the token is back.
+
+**How often.** 3 of 3. The control, with `revoke` by name, passes.
+
+**Cause, traced.** Each device's `tls_digest` covers all the revoked certificates (`Loaded`, in `crates/site/config/src/loaded.rs`, and `files.rs`). On any change of it, `crates/site/node/src/engine/devices.rs` calls `redirect`. The new connection needs the token.
+
+**Fix.** Keep the open connection if the new trust still accepts the device's certificate, or until another has been made. An active machine with `hsm-down` could also hand over.
+
+**Elsewhere.** By reading, `replace`, `remove-standby`, `retire-node` and changes of CA alter that digest too. Check a gateway's connections to its peers.
+
+**Test.** `bugs/cases/p2628_revocation_cuts_off_the_devices.py`.

@@ -1,0 +1,23 @@
+# S2821: after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
+
+**Known issue.** No fix has landed.
+
+**Found by** a model testing backlogs.
+
+**Promise:** SVC1, SVC33, B7, on the stated line of 10 Mbit/s.
+
+**Takes:** plain use: `evacuate`, and slaves that send tokens.
+
+**Steps.** Twenty slaves at east have each just read 9,984 keys under tokens, within the default quota. Run `evacuate east --to south`.
+
+**Expected:** other pairs are served. **Got:** the line from west to south stays full. From 70 to 100 s later, a critical pair that never moved lost 73 of 256 rekeys. West went from 153 to 1,096 MB, still growing.
+
+With 150,000 keys and slaves that keep rekeying, it only worsened for the 150 s watched: the critical pair got no key for the last 99 s, and the moved pairs none for the last 60 s. With 30,000 keys, some rekeys were late or refused.
+
+With kernel shaping, memory grew in 5 of 5 runs, and the critical pair failed in 4. The rig's lines showed only the growth. Without tokens, nothing failed or grew.
+
+**Cause** (read; traffic measured). `look_for_strays` (`core/src/stock/ledger/strays.rs`) names every stray again each 5 s, with both names, whether or not the last round has arrived. `channel/stream.rs` has no window, and bounds messages, not bytes. Strays end only by the slave's reading on, which the flood stops, or after `key_lifetime_s`.
+
+**Fix.** Name each stray once a session, in acknowledged parts. `take_partings` and `advance_withdrawals` repeat likewise.
+
+**Test.** `bugs/cases/s2821_strays_are_named_faster_than_the_line.py`.

@@ -1,0 +1,25 @@
+# W2623: `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
+
+**Known issue.** No fix has landed.
+
+**Found by** a model testing the operator's tools.
+
+**Promise.** TRL43, and `docs/history.md`: a `takeover` is from a machine that ran late or synced slowly.
+
+**Takes.** Plain use, such as the runbook's upgrade. The new process must wake 50 ms late in its first second. On two shared cores it did so by 56 to 120 ms.
+
+**Steps.** Send SIGTERM to a site's active machine, and start it again at once. Do that three times, and run `report`.
+
+**Expected.** Changes of role, and no blame on the CPU. Each was a hand-over.
+
+**Got.** Three `takeover` events, such as "west was paused, or short of CPU". An operator would look for a starved host after each upgrade.
+
+**How often.** 9 of 9 restarts, in three runs. The control, which starts the machine 5 s later, passes.
+
+**Cause, traced.** `reason_for_takeover` in `crates/operator/report/src/site.rs` looks for "was active" and for `ran-late` separately, in any run of the other machine, within 3 s on either side. So it takes the first from the run that stopped, and the second from the next run, which began after the role had changed.
+
+**Fix.** Take both from one run. Give no reason if that run stopped in order.
+
+**Elsewhere.** By reading, a crash with a quick restart is blamed on the CPU too, and `slow-sync` is matched in the same way.
+
+**Test.** `bugs/cases/w2623_report_blames_cpu_for_a_restart.py`.
