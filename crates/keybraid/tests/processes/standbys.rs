@@ -8,6 +8,7 @@ use keybraid_cluster::{ClusterFile, Operator};
 use keybraid_config::admin_api::AUDIT_PATH;
 use keybraid_core::{MachineId, Role};
 use keybraid_etsi::Request;
+use keybraid_etsi::hints::IF_PARTNER_SILENT;
 use keybraid_store::{AuditPage, AuditQuery};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
@@ -73,6 +74,42 @@ async fn a_client_with_both_addresses_keeps_its_keys_through_a_kill_and_a_pause_
         if kills { net.cluster.restart(active) } else { net.cluster.resume(active) }.unwrap();
         covered(&operator, node).await;
     }
+}
+
+/// P2433 and S2700. A stall of the host can change the roles, so each step finds them anew.
+#[tokio::test]
+async fn each_machine_tells_its_callers_of_the_other() {
+    let mut net = paired().await;
+    let (operator, layout, urls) =
+        (net.cluster.operator().unwrap(), net.layout().clone(), urls(&net, "west"));
+    let ask = async |machine: MachineId, prefix: &str| {
+        let url = urls.split(',').nth(usize::from(machine != MachineId::first(machine.node))).unwrap();
+        let own = layout.application("alice").read().unwrap().credentials().unwrap();
+        let request = Request::get(&format!("{prefix}/api/v1/keys/bob/enc_keys"));
+        App::calling(url, &layout, own).endpoint.send(&request).await.unwrap()
+    };
+    let standby = async || covered(&operator, "west").await.partner();
+    until("the standby marks its reply", async || ask(standby().await, "").await.is_passed_on).await;
+    until("it declines", async || ask(standby().await, IF_PARTNER_SILENT).await.status == 412).await;
+
+    let heir = standby().await;
+    net.cluster.kill(heir.partner()).unwrap();
+    until("the heir serves", async || {
+        let reply = ask(heir, IF_PARTNER_SILENT).await;
+        reply.keys().is_ok() && !reply.is_passed_on
+    })
+    .await;
+    until("the last return is old", async || {
+        let reply = ask(heir, "").await;
+        reply.keys().is_ok() && reply.dial_partner_within_ms.is_none()
+    })
+    .await;
+    net.cluster.restart(heir.partner()).unwrap();
+    until("it tells of the return, or has lost its role", async || {
+        let reply = ask(heir, "").await;
+        reply.dial_partner_within_ms.is_some() || reply.is_passed_on
+    })
+    .await;
 }
 
 #[tokio::test]

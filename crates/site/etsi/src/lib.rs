@@ -6,6 +6,7 @@
 mod call;
 mod client;
 mod error;
+pub mod hints;
 mod messages;
 pub mod response;
 

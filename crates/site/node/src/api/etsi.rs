@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keybraid_core::{AppName, KeyId, ShortFingerprint};
+use keybraid_etsi::hints::IF_PARTNER_SILENT;
 use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, extension, response};
 use keybraid_https::{HttpRequest, Response};
 use keybraid_tls::Identity;
@@ -26,7 +27,9 @@ async fn answer(
     certificate: Option<ShortFingerprint>,
     request: HttpRequest,
 ) -> Result<Response, ApiError> {
-    let keybraid_etsi::Call { peer, action } = keybraid_etsi::Call::of(&request, &LIMITS)?;
+    let path = request.path().strip_prefix(IF_PARTNER_SILENT).unwrap_or(request.path());
+    let keybraid_etsi::Call { peer, action } =
+        keybraid_etsi::Call::parse(request.method(), path, request.query(), request.body(), &LIMITS)?;
     let mut extensions = Default::default();
     let ask = match action {
         Action::Status => Ask::Supply,

@@ -1,0 +1,9 @@
+//! What a node with two machines and its callers add to the standard, so that calls find the machine that serves.
+
+/// Put before a call's path, it asks a machine to serve the call only if its partner has fallen silent. It is no header,
+/// because a server that did not know the header would serve every such call.
+pub const IF_PARTNER_SILENT: &str = "/if-partner-silent";
+/// A reply's header: this machine is not the active one.
+pub const PASSED_ON: &str = "keybraid-passed-on";
+/// A reply's header: the partner has just come back, and can shake hands with all callers in this many milliseconds.
+pub const DIAL_PARTNER_WITHIN_MS: &str = "keybraid-dial-partner-within-ms";
