@@ -68,6 +68,10 @@ impl Released {
         Self::signed("0.4.0", "127.0.140.1").await
     }
 
+    async fn of_0_5_0() -> Self {
+        Self::signed("0.5.0", "127.0.150.1").await
+    }
+
     async fn each_before_format_5(test: impl AsyncFn(Self)) {
         test(Self::format_2()).await;
         test(Self::signed("format-3", "127.0.43.1").await).await;
@@ -79,6 +83,7 @@ impl Released {
         test(Self::signed("format-5", "127.0.45.1").await).await;
         test(Self::signed("format-6", "127.0.46.1").await).await;
         test(Self::of_0_4_0().await).await;
+        test(Self::of_0_5_0().await).await;
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -358,7 +363,7 @@ async fn two_exports_that_name_no_machine_are_not_taken_for_one_machines() {
 
 #[test]
 fn a_signed_export_still_verifies() {
-    for released in ["format-3", "format-4", "format-5", "format-6", "0.4.0"].map(unpack) {
+    for released in ["format-3", "format-4", "format-5", "format-6", "0.4.0", "0.5.0"].map(unpack) {
         let [ca, export] =
             ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
         let verdict = keybraid(&[

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The same as make.sh, for a network whose gateway, west, has taken in a peer's keys. Alice lives there, and Bob at east.
 #
-#   make-crossings.sh PATH/TO/RELEASED/keybraid format-6
+#   make-crossings.sh PATH/TO/RELEASED/keybraid 0.5.0
 # shellcheck source=crates/keybraid/tests/released/network.sh
 source "$(dirname "$0")/network.sh" "$1" "$2-crossings" 5
 
@@ -45,7 +45,7 @@ for place in alice/west bob/east; do
     id=$(relay "$slave" 32 gone.jsonl)
     tell ext_keys/void voided "$slave" "\"key_ids\": [\"$id\"]"
     id=$(relay "$slave" 32 gone.jsonl)
-    call "$slave" "${place#*/}" "zoe/dec_keys?key_ID=$id" >/dev/null
+    finish "$slave" "${place#*/}" zoe "$id"
 done
 sleep 6
 for machine in east.standby east west north south links; do stop TERM "$machine"; done

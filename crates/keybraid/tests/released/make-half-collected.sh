@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The same as make.sh, for a network in which slaves have collected half of each batch that has a token.
 #
-#   make-half-collected.sh PATH/TO/RELEASED/keybraid format-6
+#   make-half-collected.sh PATH/TO/RELEASED/keybraid 0.5.0
 # shellcheck source=crates/keybraid/tests/released/network.sh
 source "$(dirname "$0")/network.sh" "$1" "$2-half-collected" 9
 
@@ -10,7 +10,7 @@ admin enrol anna --node west --recovery east
 sleep 30
 for slave in bob:east anna:west; do
     issue carol west "${slave%:*}" 'number=2' -H "Idempotency-Key: to-${slave%:*}" >batch.jsonl
-    call "${slave%:*}" "${slave#*:}" "carol/dec_keys?key_ID=$(head -1 batch.jsonl | jq -r .key_ID)" >/dev/null
+    finish "${slave%:*}" "${slave#*:}" carol "$(head -1 batch.jsonl | jq -r .key_ID)"
     tail -1 batch.jsonl >>waiting.jsonl
 done
 # By then west and its recorder have forgotten the collected keys.

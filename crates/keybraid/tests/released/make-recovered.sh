@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The same as make.sh, for a network that has lost a site. Its recovery node has its wraps, tokens and mask.
 #
-#   make-recovered.sh PATH/TO/RELEASED/keybraid format-6
+#   make-recovered.sh PATH/TO/RELEASED/keybraid 0.5.0
 # shellcheck source=crates/keybraid/tests/released/network.sh
 source "$(dirname "$0")/network.sh" "$1" "$2-recovered" 3
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Records what a release leaves on disk, for tests/processes/upgrade.rs. Run it once for each release:
 #
-#   make.sh PATH/TO/RELEASED/keybraid 0.4.0
+#   make.sh PATH/TO/RELEASED/keybraid 0.5.0
 #
 # The keys in the result protect nothing. Its certificates, reserves and trail last for 100 years.
 # shellcheck source=crates/keybraid/tests/released/network.sh
@@ -26,6 +26,7 @@ admin renew --app bob
 admin revoke-cert revoked/bob.pem
 admin add-auditor eve
 admin enrol mia --node east
+admin enrol rita --node east --refuse-single-path
 sleep 15
 rekey
 stop TERM west
@@ -42,7 +43,7 @@ sleep 35
     issue mia east alice number=1 -H 'Idempotency-Key: moved'
 } >waiting.jsonl
 admin move mia --node west
-curl -sSf --cacert operator/ca.pem --cert operator/apps/bob.pem --key operator/apps/bob.key "${url[east]}/capabilities" >/dev/null
+curl -sSf --cacert operator/ca.pem --cert operator/apps/rita.pem --key operator/apps/rita.key "${url[east]}/capabilities" >/dev/null
 # A stock gets a reserve only after steady demand, on links that have key to spare.
 until status west | jq -e 'any(.stocks[]; .reserve_bytes > 0)' >/dev/null; do rekey && sleep 0.7; done
 sleep 1

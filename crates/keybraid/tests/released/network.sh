@@ -42,6 +42,9 @@ issue() {
     call "$1" "$2" "$3/enc_keys?$4" "${@:5}" |
         jq -c --arg master "$1" --arg slave "$3" '.keys[] | {$master, $slave} + .'
 }
+# finish SLAVE NODE MASTER ID
+# The second call on its connection shows that the key was read.
+finish() { call "$1" "$2" "$3/status" "${url[$2]}/api/v1/keys/$3/dec_keys?key_ID=$4" >/dev/null; }
 # pack FILE...
 # A `reserve` file is only noise that holds space, and each start writes it anew.
 pack() { tar --exclude data/reserve --owner=0 --group=0 --numeric-owner -czf "$archive" operator machines "$@"; }

@@ -2,8 +2,11 @@
 
 use super::*;
 
-const RECORDED: [(&str, &str); 2] =
-    [("format-6-crossings", "127.0.46.5"), ("0.4.0-crossings", "127.0.140.5")];
+const RECORDED: [(&str, &str); 3] = [
+    ("format-6-crossings", "127.0.46.5"),
+    ("0.4.0-crossings", "127.0.140.5"),
+    ("0.5.0-crossings", "127.0.150.5"),
+];
 
 async fn assert_only_waiting_keys_are_collected(released: Released) {
     let _links = released.start("links", "links");

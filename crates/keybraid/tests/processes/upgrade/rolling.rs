@@ -1,4 +1,4 @@
-//! What release 0.4.0 left, whose network is upgraded while it runs, and can go back.
+//! What releases 0.4.0 and 0.5.0 left, whose networks are upgraded while they run, and can go back.
 
 use super::tokens::assert_is_retried;
 use super::*;
@@ -29,7 +29,11 @@ async fn a_folder_keeps_its_format_until_its_first_start_after_finalise() {
 
 #[tokio::test]
 async fn the_history_has_the_counts_and_events_that_the_release_found() {
-    let released = Released::of_0_4_0().await;
+    compare_reports(Released::of_0_4_0().await).await;
+    compare_reports(Released::of_0_5_0().await).await;
+}
+
+async fn compare_reports(released: Released) {
     let dir = released.path("operator");
     for &machine in &released.machines {
         let _alone = released.start_alone(machine).await;

@@ -24,6 +24,7 @@ fn at_east(released: &Released, name: &str) -> App {
 async fn they_outlive_a_disk_that_is_lost_before_its_first_start() {
     lose_a_disk(Released::signed("format-6", "127.0.46.1").await).await;
     lose_a_disk(Released::of_0_4_0().await).await;
+    lose_a_disk(Released::of_0_5_0().await).await;
 }
 
 async fn lose_a_disk(released: Released) {
@@ -43,6 +44,7 @@ async fn lose_a_disk(released: Released) {
 async fn a_recovery_node_still_answers_for_its_lost_site() {
     ask_the_recovery_node(Released::signed("format-6-recovered", "127.0.46.3").await).await;
     ask_the_recovery_node(Released::signed("0.4.0-recovered", "127.0.140.3").await).await;
+    ask_the_recovery_node(Released::signed("0.5.0-recovered", "127.0.150.3").await).await;
 }
 
 async fn ask_the_recovery_node(released: Released) {
@@ -59,10 +61,14 @@ async fn ask_the_recovery_node(released: Released) {
     }
 }
 
-/// W906. Only deeds tell of these batches, and the release has kept none of the keys that were collected.
+/// W906. Only deeds tell of these batches, and release 0.3.0 has kept none of the keys that were collected.
 #[tokio::test]
 async fn a_batch_that_it_saw_half_collected_gets_no_new_keys_after_finalise() {
-    let released = Released::signed("format-6-half-collected", "127.0.46.9").await;
+    retry_half_collected(Released::signed("format-6-half-collected", "127.0.46.9").await).await;
+    retry_half_collected(Released::signed("0.5.0-half-collected", "127.0.150.9").await).await;
+}
+
+async fn retry_half_collected(released: Released) {
     std::fs::remove_dir_all(released.path("machines/west/data")).unwrap();
     let _links = released.start("links", "links");
     let mut nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
