@@ -23,6 +23,7 @@ The least is one sync and one round trip for each call, since its entry must be 
 | The site stores a token once the recorder has received its deed | A sealed recorder sends no receipt, so a replaced run's disk never has the token. And a recovery node has every token that the site has. | `StoreTokenEarly`: IDs fall, in 13 |
 | While the recorder may have changed, a call first waits for a confirmation | No successor need seal the former one | `TakeWhileChanging`: IDs fall, in 14 |
 | A home believes the deeds of its own keys that come back with a master | The recorder may have had a token that the site lacks | `DropOwnDeeds`: a second key, in 15 |
+| Each commit stores where its oldest withheld token was tied, and a successor fetches deeds from there | Added for [W2501](../bugs/W2501.md): a disk can be past a deed and lack its token | `RecallPastTokens`: a second key |
 | A guarded site stores a wrap before it records it | Its slave may come home without the master | `RecordUnstored`: a key is lost, in 10 |
 | A wrap, and any call before `finalise`, first waits for a confirmation | Keepers get the token too, and release 0.4.0 takes no deed back | `TakeUnconfirmed`: IDs fall, in 13 |
 

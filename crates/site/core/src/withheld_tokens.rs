@@ -4,22 +4,24 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::KeyId;
 use crate::facts::Ticket;
-use crate::wire::Place;
+use crate::wire::{Place, Position};
 
 #[derive(Default)]
 pub(crate) struct WithheldTokens {
     /// By untagged ID, with whether a commit has the token by now.
     keys: BTreeMap<KeyId, bool>,
-    /// Each with the ticket of its deed.
-    unrecorded: VecDeque<(Ticket, Place)>,
+    /// The run's commits have come at least this far.
+    pub position: Position,
+    /// Each with the ticket of its deed, and the earliest position at which any recorder was sent that.
+    unrecorded: VecDeque<(Ticket, Place, Position)>,
     /// Each with the commit that has its token.
     unstored: VecDeque<(u64, KeyId)>,
 }
 
 impl WithheldTokens {
-    pub fn withhold(&mut self, place: Place, ticket: Ticket) {
+    pub fn withhold(&mut self, place: Place, ticket: Ticket, since: Position) {
         self.keys.insert(place.1, false);
-        self.unrecorded.push_back((ticket, place));
+        self.unrecorded.push_back((ticket, place, since));
     }
 
     pub fn is_withheld(&self, untagged: KeyId) -> bool {
@@ -32,12 +34,17 @@ impl WithheldTokens {
     }
 
     pub fn oldest_ticket(&self) -> Option<Ticket> {
-        self.unrecorded.front().map(|(ticket, _)| *ticket)
+        self.unrecorded.front().map(|(ticket, ..)| *ticket)
+    }
+
+    /// No recorder was sent a token that is still withheld before this position.
+    pub fn withheld_since(&self) -> Option<Position> {
+        self.unrecorded.iter().map(|(.., since)| *since).min()
     }
 
     /// The caller is to withhold or release it.
-    pub fn take_oldest(&mut self) -> Option<Place> {
-        self.unrecorded.pop_front().map(|(_, place)| place)
+    pub fn take_oldest(&mut self) -> Option<(Place, Position)> {
+        self.unrecorded.pop_front().map(|(_, place, since)| (place, since))
     }
 
     pub fn release(&mut self, untagged: KeyId, commit: u64) {

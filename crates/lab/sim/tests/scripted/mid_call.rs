@@ -1,5 +1,6 @@
 //! `A` fails between two steps of a call with a token. Its recovery node is `R4`.
 
+mod old_disks;
 mod order;
 
 use keybraid_core::wire::{AFTER_0_4, MachineMessage, Packet, RecorderMessage};

@@ -13,7 +13,7 @@ use crate::machine::port::Port;
 use crate::stock::{Ledger, Overwritten, Preload, stocks_in_log};
 use crate::succession::Place;
 use crate::view::register::Note;
-use crate::wire::StockId;
+use crate::wire::{Position, StockId};
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
@@ -32,6 +32,9 @@ pub(in crate::machine) struct Disk {
     pub preload: Preload,
     pub overwritten: Overwritten,
     pub place: Place,
+    /// It has every fact that a recorder was sent before this position. That is its own, or an earlier one if it has a key
+    /// without its [token](crate::withheld_tokens). Release 0.5.0 did not store it.
+    pub recall_from: Option<Position>,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
     /// The machine has given way for the commit that is under way.
@@ -62,16 +65,9 @@ impl Disk {
         let notes = notes.collect::<Result<_, _>>()?;
         let overwritten = Overwritten::load(&mut stored)?;
         let (records, key) = (records_of(stored), Record::Position.key());
-        let place = records.get(&key).map_or(Some(Place::default()), |value| journal::decode(value.expose()));
-        Ok((
-            Self {
-                place: place.ok_or(DamagedRecord(key))?,
-                records: Some(records),
-                overwritten,
-                ..Self::default()
-            },
-            notes,
-        ))
+        let stored = records.get(&key).map_or(Some(<_>::default()), |value| journal::decode(value.expose()));
+        let (place, recall_from) = stored.ok_or(DamagedRecord(key))?;
+        Ok((Self { place, recall_from, records: Some(records), overwritten, ..Self::default() }, notes))
     }
 
     pub fn records(&self) -> Option<&Records> {
@@ -135,10 +131,12 @@ impl Disk {
     }
 
     /// Makes `batch` take the disk to this place, or with none say that it is past its last.
-    pub fn mark(&self, batch: &mut Batch, place: Option<Place>) {
+    /// The batch lacks no fact that a recorder was sent before `recall_from`. With none, the last such position stays.
+    pub fn mark(&self, batch: &mut Batch, place: Option<Place>, recall_from: Option<Position>) {
         let place = place.unwrap_or(Place { has_more: true, ..self.place });
-        if place != self.place {
-            batch.writes.push((Record::Position.key(), Some(encode_secret(&place))));
+        let recall_from = recall_from.map(|it| it.min(place.position)).or(self.recall_from);
+        if (place, recall_from) != (self.place, self.recall_from) {
+            batch.writes.push((Record::Position.key(), Some(encode_secret(&(place, recall_from)))));
         }
     }
 
@@ -159,7 +157,7 @@ impl Disk {
         if let Some((key, Some(value))) = batch.writes.last()
             && *key == Record::Position.key()
         {
-            self.place = journal::decode(value.expose()).unwrap_or_default();
+            (self.place, self.recall_from) = journal::decode(value.expose()).unwrap_or_default();
         }
         if !batch.writes.is_empty() {
             self.records_written = self.written + 1;
@@ -184,7 +182,7 @@ impl Disk {
         let position = changes.remove(&key).unwrap_or_else(|| held.get(&key).map(|it| Secret::clone(it)));
         self.review_overwritten(port);
         batch.writes.extend(changes.into_iter().chain([(key, position)]));
-        self.place = Place::default();
+        (self.place, self.recall_from) = Default::default();
         self.preload.start_afresh();
         self.write(batch)
     }

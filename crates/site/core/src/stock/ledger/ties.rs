@@ -19,7 +19,7 @@ impl HeldKey {
             env.journal.withhold(Record::Deed(stock, untagged), level);
             if ties.has_token() && !before.has_token() && env.withholds_token(is_wrapped) {
                 let ticket = env.journal.facts.draw_ticket();
-                env.journal.tokens.withhold(place, ticket);
+                env.journal.tokens.withhold(place, ticket, env.journal.tokens.position);
             }
         }
     }
@@ -44,12 +44,12 @@ impl Ledger {
         while let Some(ticket) = env.journal.tokens.oldest_ticket()
             && let fate = env.tenure.receipt(&env.journal, ticket)
             && fate != Fate::Awaited
-            && let Some(place @ (stock, untagged)) = env.journal.tokens.take_oldest()
+            && let Some((place @ (stock, untagged), since)) = env.journal.tokens.take_oldest()
         {
             if fate == Fate::Lost {
                 self.tell_deed(env, stock, untagged);
                 let ticket = env.journal.facts.draw_ticket();
-                env.journal.tokens.withhold(place, ticket);
+                env.journal.tokens.withhold(place, ticket, since);
             } else {
                 env.journal.release_token(untagged);
                 // The recorder has this very deed.
