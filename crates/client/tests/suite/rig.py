@@ -112,10 +112,13 @@ class Driver:
 
 
 class Relay:
-    """Passes connections on to a machine. While `loses` is above 0, a reply is dropped and its connection is closed."""
+    """Passes connections on to a machine. While `loses` is above 0, a reply is dropped and its connection is closed.
+
+    The first `dead` connections pass nothing, and stay open.
+    """
 
     def __init__(self, url: str, host: str) -> None:
-        self.port, self.loses = int(url.rsplit(":", 1)[1]), 0
+        self.port, self.loses, self.accepted, self.dead = int(url.rsplit(":", 1)[1]), 0, 0, 0
         self.listener = socket.create_server((host, 0))
         self.url = f"https://{host}:{self.listener.getsockname()[1]}"
         threading.Thread(target=self.accept, daemon=True).start()
@@ -124,12 +127,15 @@ class Relay:
         with suppress(OSError):
             while True:
                 near, far = self.listener.accept()[0], socket.create_connection(("127.0.0.1", self.port))
+                self.accepted += 1
                 for ends in ((near, far, False), (far, near, True)):
-                    threading.Thread(target=self.pump, args=ends, daemon=True).start()
+                    threading.Thread(target=self.pump, args=(self.accepted, *ends), daemon=True).start()
 
-    def pump(self, source: socket.socket, sink: socket.socket, is_reply: bool) -> None:
+    def pump(self, number: int, source: socket.socket, sink: socket.socket, is_reply: bool) -> None:
         with source, suppress(OSError):
             while piece := source.recv(1 << 16):
+                if number <= self.dead:
+                    continue
                 if is_reply and self.loses > 0:
                     self.loses -= 1
                     break

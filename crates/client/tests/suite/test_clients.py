@@ -99,6 +99,34 @@ class Calls(OnANetwork):
         self.assertEqual(self.open(kind, "bob", url).ask(f"collect alice {ids(keys)}"), "rejected 400")
 
     @for_each_client
+    def test_a_crash_leaves_the_last_key_after_a_connection_has_died_in_silence(self, kind: str) -> None:
+        """L2562"""
+        east, keys = self.relay("east"), self.open(kind, "alice").new()
+        bob = self.open(kind, "bob", east.url)
+        self.assertEqual(bob.ask("status alice"), "status alice 256")
+        east.dead = east.accepted
+        bob.collect(keys)
+        # The client gives up the dead connection meanwhile.
+        time.sleep(1.5)
+        bob.kill()
+        self.assertTrue(self.open(kind, "bob", east.url).collect(keys).is_repeat)
+
+    @for_each_client
+    def test_a_dead_handshake_holds_up_only_one_try(self, kind: str) -> None:
+        """P2563"""
+        west = self.relay("west")
+        west.dead = 1
+        self.assertEqual(self.open(kind, "alice", west.url, deadline=9).ask("status bob"), "status bob 256")
+
+    def test_java_tries_no_second_connection_of_those_that_died_together(self) -> None:
+        """P2570. A second try on a dead one would last until the sixth second."""
+        west = self.relay("west")
+        alice = self.open("java", "alice", west.url, deadline=5.9)
+        until(lambda: alice.ask("crowd bob") and west.accepted > 1)
+        west.dead = west.accepted
+        self.assertEqual(alice.ask("status bob"), "status bob 256")
+
+    @for_each_client
     def test_a_certificate_that_either_end_turns_down_is_final(self, kind: str) -> None:
         self.openssl(f"{SELF_SIGNED} ec -pkeyopt ec_paramgen_curve:P-256 -keyout other.key -out other.pem")
         other, ca, limited = self.dir / "other.pem", Path(self.cluster["ca"]).read_text(), self.dir / "limited.pem"

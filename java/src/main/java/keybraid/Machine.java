@@ -1,6 +1,7 @@
 package keybraid;
 
 import java.io.IOException;
+import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayDeque;
@@ -13,6 +14,10 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Machine {
     /** How long a call that nobody waits for may go on, to save the machine a handshake. */
     private static final long FINISH_WITHIN = Threads.millis(1000);
+    /** A call that is abandoned after this much silence most likely has a dead connection. */
+    private static final long DEAD_AFTER = Threads.millis(500);
+    /** A later call waits for no dial that is older. It is less than the first try's patience. */
+    private static final long DIAL_AWAITED_FOR = Threads.millis(1500);
     /** Callers lose a machine together, and must not all shake hands with it in the second that it returns. */
     private static final long REDIAL_SPARE_WITHIN = Threads.millis(6000);
 
@@ -22,17 +27,19 @@ final class Machine {
     /** The calls that have no connection yet, each with the way to give it one. */
     private final Deque<CompletableFuture<Connection>> waiting = new ArrayDeque<>();
 
-    private int dialling;
+    /** When each dial in progress began. */
+    private final Deque<Long> dials = new ArrayDeque<>();
+
     private long redialAt = System.nanoTime();
     private boolean isClosed;
 
     Machine(String text, Tls tls) {
         try {
             url = new URI(text);
-        } catch (URISyntaxException cause) {
-            throw badUrl(text);
-        }
-        if (!"https".equals(url.getScheme()) || url.getHost() == null || url.getPort() > 65_535) {
+            if (!"https".equals(url.getScheme()) || url.toURL().getHost().isEmpty() || url.toURL().getPort() > 65_535) {
+                throw badUrl(text);
+            }
+        } catch (URISyntaxException | MalformedURLException cause) {
             throw badUrl(text);
         }
         this.tls = tls;
@@ -53,10 +60,14 @@ final class Machine {
             keep(connection);
             return new CompletableFuture<>();
         }
+        long began = System.nanoTime();
         var done = new CompletableFuture<Void>();
         attempt.accepted.thenRun(() -> {
             if (!done.isDone()) {
-                var timer = Threads.after(FINISH_WITHIN, () -> giveUp(connection));
+                if (System.nanoTime() - began >= DEAD_AFTER) {
+                    partWithIdleSince(began);
+                }
+                var timer = Threads.after(FINISH_WITHIN, connection::reset);
                 done.thenRun(() -> timer.cancel(false));
             }
         });
@@ -78,17 +89,22 @@ final class Machine {
             return CompletableFuture.completedFuture(Outcome.of(reply));
         } catch (IOException | Reply.Malformed failure) {
             done.complete(null);
-            giveUp(connection);
+            connection.reset();
+            partWithIdleSince(began);
             // The machine may only have closed it while it was idle.
             boolean mayBeStale = connection.wasKept && failure instanceof IOException && !attempt.isOver();
             return mayBeStale ? ask(attempt) : CompletableFuture.completedFuture(Outcome.of(failure));
         }
     }
 
-    /** If this one is dead, so most likely are the others. */
-    private void giveUp(Connection connection) {
-        connection.reset();
-        takeIdle().forEach(Machine::part);
+    /**
+     * A connection has been dead since then, so most likely are those that have lain idle. One that has served a call
+     * since is sound, and its caller may not have saved that call's keys yet.
+     */
+    private synchronized void partWithIdleSince(long time) {
+        var suspects = idle.stream().filter(connection -> connection.idleSince - time <= 0).toList();
+        idle.removeAll(suspects);
+        suspects.forEach(Machine::part);
     }
 
     /** A dial outlives a call that is abandoned, or short deadlines would never get through a handshake. */
@@ -100,7 +116,7 @@ final class Machine {
         var place = new CompletableFuture<Connection>();
         waiting.add(place);
         attempt.accepted.thenRun(() -> leave(place));
-        if (dialling < waiting.size()) {
+        if (awaitedDials() < waiting.size()) {
             dial();
         }
         return place;
@@ -112,26 +128,32 @@ final class Machine {
 
     /** So that a takeover does not begin with every application's handshake. */
     synchronized void keepWarm() {
-        if (idle.isEmpty() && dialling == 0 && System.nanoTime() - redialAt >= 0) {
+        if (idle.isEmpty() && awaitedDials() == 0 && System.nanoTime() - redialAt >= 0) {
             redialAt = System.nanoTime() + ThreadLocalRandom.current().nextLong(REDIAL_SPARE_WITHIN);
             dial();
         }
     }
 
+    private long awaitedDials() {
+        long now = System.nanoTime();
+        return dials.stream().filter(began -> now - began < DIAL_AWAITED_FOR).count();
+    }
+
     private void dial() {
-        dialling++;
+        Long began = System.nanoTime();
+        dials.add(began);
         Threads.WORKERS.execute(() -> {
             try {
                 Connection connection = new Connection(url, tls);
                 synchronized (this) {
-                    dialling--;
+                    dials.remove(began);
                     keep(connection);
                 }
             } catch (IOException | RuntimeException failure) {
                 CompletableFuture<Connection> place;
                 synchronized (this) {
-                    dialling--;
-                    place = waiting.poll();
+                    dials.remove(began);
+                    place = awaitedDials() < waiting.size() ? waiting.poll() : null;
                 }
                 if (place != null) {
                     place.completeExceptionally(failure);
@@ -144,6 +166,7 @@ final class Machine {
         if (isClosed || !connection.isReusable()) {
             connection.reset();
         } else if (waiting.isEmpty()) {
+            connection.idleSince = System.nanoTime();
             idle.push(connection);
         } else {
             waiting.poll().complete(connection);

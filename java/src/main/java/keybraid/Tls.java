@@ -5,9 +5,9 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -36,18 +36,18 @@ final class Tls {
         var socket = (SSLSocket) context.getSocketFactory().createSocket(tcp, host, tcp.getPort(), false);
         var parameters = socket.getSSLParameters();
         parameters.setProtocols(new String[] {"TLSv1.3", "TLSv1.2"});
-        parameters.setEndpointIdentificationAlgorithm("HTTPS");
         socket.setSSLParameters(parameters);
         socket.startHandshake();
-        Certificate[] chain = socket.getSession().getPeerCertificates();
-        String subject = ((X509Certificate) chain[0]).getSubjectX500Principal().getName();
-        if (OTHER_ROLE.matcher(subject).find()) {
-            throw new SSLPeerUnverifiedException("the certificate of " + subject + " is not a node's");
-        }
-        for (Certificate link : chain) {
-            if (trust.crls.stream().anyMatch(crl -> crl.isRevoked(link))) {
-                throw new SSLPeerUnverifiedException("the certificate of " + subject + " is revoked");
+        var shown = Arrays.stream(socket.getSession().getPeerCertificates()).map(X509Certificate.class::cast).toList();
+        String subject = shown.get(0).getSubjectX500Principal().getName();
+        try {
+            if (OTHER_ROLE.matcher(subject).find()) {
+                throw new CertificateException("it is not a node's");
             }
+            Hosts.check(shown.get(0), host);
+            trust.chains.check(shown, host);
+        } catch (CertificateException cause) {
+            throw new SSLPeerUnverifiedException("the certificate of " + subject + " is refused: " + cause.getMessage());
         }
         return socket;
     }

@@ -7,10 +7,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Scanner;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 
 /** The Java client, as {@code crates/client/tests/suite} drives it. For a PKCS#12 file, the key is its password. */
 final class Driver {
@@ -41,6 +44,7 @@ final class Driver {
                 case "new" -> listed(client.newKeys(
                         words[1], new Want(Integer.parseInt(words[2]), Integer.parseInt(words[3]), words[4].equals("true"))));
                 case "collect" -> listed(client.collectKeys(words[1], Arrays.stream(words).skip(2).map(UUID::fromString).toList()));
+                case "crowd" -> crowd(client, words[1]);
                 default -> {
                     Status status = client.status(words[1]);
                     yield "status " + status.slaveSaeId() + " " + status.keySize();
@@ -53,6 +57,14 @@ final class Driver {
         } catch (KeybraidException silence) {
             return "no-answer " + silence.isTemporary();
         }
+    }
+
+    /** Asks from several threads at once, which leaves the client with several connections. */
+    private static String crowd(Client client, String slave) throws InterruptedException {
+        var threads = Executors.newCachedThreadPool();
+        threads.invokeAll(Collections.<Callable<Status>>nCopies(4, () -> client.status(slave)));
+        threads.shutdown();
+        return "done";
     }
 
     private static String listed(List<Key> keys) {
