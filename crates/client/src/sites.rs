@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use keybraid_etsi::{ClientError, Reply, Request, Site, StatusCode};
@@ -15,7 +15,31 @@ use tokio::time::{Instant, timeout};
 /// After this much silence a connection is taken for dead if its call is abandoned, and the other site is asked too.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 
-type Outcome = Result<Reply, ClientError>;
+type Outcome = Result<Answer, ClientError>;
+
+pub struct Answer {
+    pub reply: Reply,
+    pub connection: Borrowed,
+}
+
+/// Dropping it leaves it for the next call, whose request shows the node that this reply was read.
+pub struct Borrowed {
+    site: Option<Site>,
+    idle: Arc<Mutex<Vec<Site>>>,
+}
+
+impl Borrowed {
+    /// Ends it with a reset, which shows nothing.
+    pub fn reset(mut self) {
+        self.site = None;
+    }
+}
+
+impl Drop for Borrowed {
+    fn drop(&mut self) {
+        self.idle.lock().unwrap_or_else(PoisonError::into_inner).extend(self.site.take());
+    }
+}
 
 /// At most one of them serves the application at a time, so asking both costs no key.
 pub struct Sites {
@@ -89,7 +113,7 @@ enum Standing {
 
 fn standing(outcome: &Outcome) -> Standing {
     let reply = match outcome {
-        Ok(reply) => reply,
+        Ok(answer) => &answer.reply,
         Err(cause) if cause.is_passing() => return Standing::Unreachable,
         Err(_) => return Standing::Unusable,
     };
@@ -103,13 +127,13 @@ fn standing(outcome: &Outcome) -> Standing {
 
 struct Pool {
     site: Site,
-    idle: Mutex<Vec<Site>>,
+    idle: Arc<Mutex<Vec<Site>>>,
     partings: Mutex<JoinSet<()>>,
 }
 
 impl Pool {
     fn new(site: Site) -> Self {
-        Self { site, idle: Mutex::default(), partings: Mutex::default() }
+        Self { site, idle: Arc::default(), partings: Mutex::default() }
     }
 
     /// Gives up the idle connections, with a last request on each to show that its last reply was read.
@@ -132,9 +156,7 @@ impl Pool {
         });
         let reply = site.send(request).await.inspect_err(|_| self.part())?;
         ScopeGuard::into_inner(silence);
-        // Only a later request on it shows the node that this reply was read.
-        self.idle().push(site);
-        Ok(reply)
+        Ok(Answer { reply, connection: Borrowed { site: Some(site), idle: self.idle.clone() } })
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Site>> {

@@ -5,7 +5,7 @@
 //! only for IDs that it has yet to return, or a replayed ID would get its key too.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use uuid::Uuid;
 
@@ -19,7 +19,7 @@ type Collection = (String, Vec<Uuid>);
 pub(crate) struct Tokens(Mutex<VecDeque<(Collection, Uuid)>>);
 
 impl Tokens {
-    pub fn lend(&self, master: &str, ids: &[Uuid]) -> Loan<'_> {
+    pub fn lend(self: &Arc<Self>, master: &str, ids: &[Uuid]) -> Loan {
         let mut kept = self.kept();
         let has_all = |(of, owed): &Collection| of == master && ids.iter().all(|id| owed.contains(id));
         let closest = (0..kept.len()).filter(|at| has_all(&kept[*at].0)).min_by_key(|at| kept[*at].0.1.len());
@@ -28,7 +28,7 @@ impl Tokens {
             .unwrap_or_else(|| ((master.into(), Vec::new()), Uuid::new_v4()));
         rest.retain(|id| !ids.contains(id));
         kept.extend((!rest.is_empty()).then(|| ((master.clone(), rest), token)));
-        Loan { tokens: self, collection: Some((master, ids.to_vec())), token }
+        Loan { tokens: self.clone(), collection: Some((master, ids.to_vec())), token }
     }
 
     fn kept(&self) -> MutexGuard<'_, VecDeque<(Collection, Uuid)>> {
@@ -37,13 +37,13 @@ impl Tokens {
 }
 
 /// Dropping it keeps the token for the next try.
-pub(crate) struct Loan<'a> {
-    tokens: &'a Tokens,
+pub(crate) struct Loan {
+    tokens: Arc<Tokens>,
     collection: Option<Collection>,
     pub token: Uuid,
 }
 
-impl Loan<'_> {
+impl Loan {
     /// The caller has its keys.
     pub fn spend(mut self) {
         let Some((master, returned)) = self.collection.take() else { return };
@@ -54,7 +54,7 @@ impl Loan<'_> {
     }
 }
 
-impl Drop for Loan<'_> {
+impl Drop for Loan {
     fn drop(&mut self) {
         let mut kept = self.tokens.kept();
         kept.extend(self.collection.take().map(|collection| (collection, self.token)));

@@ -132,7 +132,9 @@ def _wait(call: "_native.Call[T]", convert: Callable[[T], R]) -> R:
     """A signal's handler can raise at any step, so the conversion is covered too."""
     try:
         os.read(call.fileno(), 1)
-        return convert(call.result())
+        result = convert(call.result())
+        call.confirm()
+        return result
     except BaseException:
         call.cancel()
         raise

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use keybraid_client::{Error, Key, Uuid, Want};
+use keybraid_client::{Error, Key, Receipt, Uuid, Want};
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::{IntoPyObjectExt, import_exception};
@@ -56,6 +56,21 @@ struct Collection {
     unreturned: Arc<Unreturned>,
     /// What `result` took from there.
     taken: OnceLock<Vec<Collected>>,
+    receipts: Mutex<Vec<Receipt>>,
+}
+
+impl Collection {
+    fn take(&self, keys: &[Collected]) -> &Vec<Collected> {
+        self.taken.get_or_init(|| {
+            let (keys, receipts) = self.unreturned.take(&self.master, keys);
+            *self.receipts.lock().expect("nothing panics under it") = receipts;
+            keys
+        })
+    }
+
+    fn take_receipts(&self) -> Vec<Receipt> {
+        std::mem::take(&mut self.receipts.lock().expect("nothing panics under it"))
+    }
 }
 
 #[pymethods]
@@ -67,9 +82,14 @@ impl Call {
     /// The application will not get the result, even if `result` has been called.
     fn cancel(&self) {
         self.task.abort();
-        if let Some(Collection { master, unreturned, taken }) = &self.collection {
-            unreturned.add(master, taken.get().cloned().unwrap_or_default());
+        if let Some(it @ Collection { master, unreturned, taken, .. }) = &self.collection {
+            unreturned.add(master, taken.get().cloned().unwrap_or_default(), it.take_receipts());
         }
+    }
+
+    /// The application is getting the result.
+    fn confirm(&self) {
+        self.collection.iter().flat_map(Collection::take_receipts).for_each(Receipt::confirm);
     }
 
     fn result(&self, py: Python) -> PyResult<Py<PyAny>> {
@@ -77,7 +97,7 @@ impl Call {
         match answer.as_ref().map_err(raise)? {
             Answer::Keys(keys) => {
                 let keys = match &self.collection {
-                    Some(it) => it.taken.get_or_init(|| it.unreturned.take(&it.master, keys)),
+                    Some(it) => it.take(keys),
                     None => keys,
                 };
                 let fields =
@@ -146,21 +166,26 @@ impl Client {
     fn collect_keys(&self, master: String, ids: Vec<u128>) -> PyResult<Call> {
         let (client, ids) = (self.client()?, Vec::from_iter(ids.into_iter().map(Uuid::from_u128)));
         let unreturned = self.unreturned.clone();
+        let (taken, receipts) = Default::default();
         let collection =
-            Collection { master: master.clone(), unreturned: unreturned.clone(), taken: OnceLock::new() };
+            Collection { master: master.clone(), unreturned: unreturned.clone(), taken, receipts };
         let call =
             self.start(async move { unreturned.collect(&client, &master, &ids).await.map(Answer::Keys) })?;
         Ok(Call { collection: Some(collection), ..call })
     }
 
-    /// While another call is in progress, it cannot say that every reply has been read.
+    /// While another call is in progress, or has left keys unreturned, it cannot say that every reply has been read.
     fn close(&self, keys_are_safe: bool) -> PyResult<Call> {
         self.runtime()?;
         let client = self.client.lock().expect("nothing panics under it").take();
+        let unreturned = self.unreturned.clone();
         self.start(async move {
-            if let Some(client) = client.and_then(Arc::into_inner).filter(|_| keys_are_safe) {
+            if let Some(client) =
+                client.and_then(Arc::into_inner).filter(|_| keys_are_safe && unreturned.is_empty())
+            {
                 client.close().await;
             }
+            unreturned.clear();
             Ok(Answer::Nothing)
         })
     }
@@ -201,7 +226,11 @@ impl Drop for Client {
             self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
         } else {
             // Its thread is not in this process, and its sockets are the parent's.
-            std::mem::forget((self.runtime.take(), std::mem::take(&mut self.client)));
+            std::mem::forget((
+                self.runtime.take(),
+                std::mem::take(&mut self.client),
+                self.unreturned.clone(),
+            ));
         }
     }
 }

@@ -161,7 +161,6 @@ class OnANetwork(unittest.TestCase):
                 collection.cancel()
                 with self.assertRaises(asyncio.CancelledError):
                     await collection
-                # This shows the node that the first reply was read.
                 await bob.collect_key("alice", other.id)
                 self.assertEqual(await bob.collect_key("alice", key.id), key)
                 await bob.status("alice")
@@ -169,6 +168,19 @@ class OnANetwork(unittest.TestCase):
                     await bob.collect_key("alice", key.id)
 
         asyncio.run(run())
+
+    def test_a_key_that_no_call_returned_outlasts_later_calls_and_a_close(self) -> None:
+        """L2872"""
+        with self.open(Client, "alice") as alice:
+            keys = alice.new_keys("bob", 2)
+        for later_calls, key in enumerate(keys):
+            with self.open(Client, "bob") as bob:
+                with mock.patch("keybraid._client.Key", side_effect=KeyboardInterrupt), self.assertRaises(KeyboardInterrupt):
+                    bob.collect_key("alice", key.id)
+                for _ in range(later_calls):
+                    bob.status("alice")
+            with self.open(Client, "bob") as bob:
+                self.assertEqual(bob.collect_key("alice", key.id).bytes, key.bytes)
 
     def test_a_key_is_kept_until_a_call_returns_it(self) -> None:
         """L747"""
