@@ -13,7 +13,7 @@ use keybraid_client::{Client, Uuid, Want};
 use protocol::{Millis, Outcome, SECOND};
 
 /// A round can take most of this.
-const LEAST_SPARE_S: u32 = 3;
+pub const LEAST_SPARE_S: u32 = 3;
 
 /// Carries out a [`protocol::Job::Fetch`]. A possible repeat will do, since each round derives its own key.
 pub async fn fetch(client: &Client, peer: &str, id: Option<Uuid>, shielded: bool) -> Result<Outcome> {

@@ -25,6 +25,8 @@ use crate::protocol::{Message, Says};
 
 /// Messages that wait for one connection.
 pub const QUEUE: usize = 4096;
+/// What a master is told if there is no inbox for it.
+pub const NOT_AWAITED: &str = "it waits for no call from this peer about a tunnel of this name";
 const MAX_LINE_BYTES: u64 = 16 << 10;
 const HANDSHAKE: Duration = Duration::from_secs(5);
 /// The master speaks every second, so a longer silence means a dead connection.
@@ -210,8 +212,7 @@ async fn converse(
             if let Some(inbox) = inbox_of(&message.tunnel) {
                 let _ = inbox.try_send((message, peer.clone(), outbox.clone()));
             } else if message.says == Says::Ask {
-                let says =
-                    Says::Refused("it waits for no call from this peer about a tunnel of this name".into());
+                let says = Says::Refused(NOT_AWAITED.into());
                 let _ = outbox.try_send(Message { says, file_key: None, ..message });
             }
         }

@@ -1,6 +1,6 @@
 //! The called end. It is the slave of each of its pairs, and connects only to the targets in its own file.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,18 +10,19 @@ use keybraid_exchange::lines::{self, Address, Caller, Delivery, composed};
 use keybraid_exchange::protocol::{Millis, SECOND};
 use keybraid_tls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use crate::account::Account;
+use crate::application::Application;
 use crate::keeper::{INBOX, Keeper, SessionId};
 use crate::metrics::Counts;
 use crate::record::{BadRecord, Kind, Side};
 use crate::ring::Ring;
-use crate::room::Room;
-use crate::stream::{Application, Fault, Stream};
+use crate::room::{Room, Seat};
+use crate::stream::{Fault, Stream};
 use crate::{KEYS_PROTOCOL, STREAM_PROTOCOL, wire};
 
 /// For a caller to name its service, and for the target to answer.
@@ -30,6 +31,12 @@ const OPENING: Duration = Duration::from_secs(10);
 const MAX_SESSIONS: usize = 64;
 /// Each session has a line, and one that has died lingers. They take no seat in the room, so they need a limit too.
 const MAX_LINES: usize = 2 * MAX_SESSIONS;
+/// A peer's further sessions take seats, since each has a line and connections to the node.
+const FREE_SESSIONS: usize = 2;
+/// Of callers that the file does not list: how many are answered at a time and for how long, and how many names are logged.
+const MAX_STRANGERS: usize = 8;
+const STRANGERS_TURN: Duration = Duration::from_secs(1);
+const MAX_STRANGERS_LOGGED: usize = 256;
 /// A session that is silent for this long, and has no connection, is most likely of a proxy that has ended.
 const SILENCE: Millis = 30 * SECOND;
 
@@ -44,12 +51,15 @@ pub struct Offers {
 pub struct Inbound {
     state: Mutex<State>,
     room: Arc<Room>,
+    strangers: Arc<Semaphore>,
 }
 
 struct State {
     account: Arc<Account>,
     tls: Arc<ServerConfig>,
     peers: HashMap<String, Peer>,
+    /// The unlisted callers that have been logged since the last reload.
+    logged: HashSet<String>,
 }
 
 struct Peer {
@@ -68,12 +78,15 @@ struct Session {
     inbox: mpsc::Sender<Delivery>,
     /// Each connection holds a copy.
     users: Arc<()>,
+    seats: Option<[Seat; 2]>,
 }
 
 impl Inbound {
     pub fn new(offers: Offers, room: Arc<Room>) -> Arc<Self> {
-        let state = State { account: offers.account.clone(), tls: offers.tls.clone(), peers: HashMap::new() };
-        let inbound = Arc::new(Self { state: Mutex::new(state), room });
+        let (account, tls) = (offers.account.clone(), offers.tls.clone());
+        let state = State { account, tls, peers: HashMap::new(), logged: HashSet::new() };
+        let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
+        let inbound = Arc::new(Self { state: Mutex::new(state), room, strangers });
         inbound.update(offers);
         inbound
     }
@@ -81,6 +94,7 @@ impl Inbound {
     pub fn update(&self, Offers { account, tls, peers }: Offers) {
         let mut state = self.state.lock().unwrap();
         let mut earlier = std::mem::take(&mut state.peers);
+        state.logged.clear();
         if state.account.name() != account.name() {
             earlier.clear();
         }
@@ -128,7 +142,7 @@ impl Inbound {
         let Some((counts, mut changes)) =
             self.with_peer(&name, |it| Some((it.counts.clone(), it.account.subscribe())))
         else {
-            return debug!("refused {address}: no [[inbound]] has the peer {name:?}");
+            return self.turn_away(caller, name);
         };
         match caller.stream.get_ref().1.alpn_protocol() {
             Some(KEYS_PROTOCOL) => {
@@ -136,7 +150,7 @@ impl Inbound {
                 let line = tokio::spawn(async move {
                     let inbox_of = |session: &str| {
                         let session = SessionId::from_name(session)?;
-                        inbound.with_peer(&own_name, |peer| peer.inbox(&own_name, session))
+                        inbound.with_peer(&own_name, |peer| peer.inbox(&own_name, session, &inbound.room))
                     };
                     tokio::select! {
                         biased;
@@ -164,6 +178,22 @@ impl Inbound {
         }
     }
 
+    /// Its line is kept just long enough to tell it so, and its programs are then reset at once.
+    fn turn_away(&self, caller: Caller, name: String) {
+        let logged = &mut self.state.lock().unwrap().logged;
+        if logged.len() < MAX_STRANGERS_LOGGED && logged.insert(name.clone()) {
+            warn!("refused {}: no [[inbound]] has the peer {name:?}", caller.address);
+        }
+        if caller.stream.get_ref().1.alpn_protocol() == Some(KEYS_PROTOCOL)
+            && let Ok(turn) = self.strangers.clone().try_acquire_owned()
+        {
+            tokio::spawn(async move {
+                let _ = timeout(STRANGERS_TURN, lines::listen_to(caller, |_| None)).await;
+                drop(turn);
+            });
+        }
+    }
+
     async fn serve(&self, socket: TcpStream, tls: rustls::Connection, peer: &str, counts: &Counts) {
         match timeout(OPENING, Box::pin(self.open(socket, tls, peer)))
             .await
@@ -177,7 +207,7 @@ impl Inbound {
             },
             Err(cause) => {
                 counts.refusals.add(1);
-                cause.downcast_ref().inspect(|fault| counts.note(fault));
+                cause.downcast_ref().inspect(|fault| counts.note_in_opening(fault));
                 warn!("{counts}: refused a connection: {cause:#}");
             }
         }
@@ -231,16 +261,20 @@ impl Inbound {
 
 impl Peer {
     /// A session begins with the first message that names it.
-    fn inbox(&mut self, name: &str, id: SessionId) -> Option<mpsc::Sender<Delivery>> {
+    fn inbox(&mut self, name: &str, id: SessionId, room: &Arc<Room>) -> Option<mpsc::Sender<Delivery>> {
         if let Some(session) = self.sessions.get(&id) {
             return Some(session.inbox.clone());
         }
         let (now, is_used) = (clock::now(), |session: &Session| Arc::strong_count(&session.users) > 1);
         self.sessions.retain(|_, session| is_used(session) || now < session.ring.heard() + SILENCE);
-        if self.sessions.len() == MAX_SESSIONS {
+        let is_free =
+            self.sessions.values().filter(|session| session.seats.is_none()).count() < FREE_SESSIONS;
+        let seat = || room.seat(&self.counts).ok();
+        let mut seats = (!is_free).then(|| Some([seat()?, seat()?])).flatten();
+        if self.sessions.len() == MAX_SESSIONS || !is_free && seats.is_none() {
             let unused = self.sessions.iter().filter(|(_, session)| !is_used(session));
             let quietest = *unused.min_by_key(|(_, session)| session.ring.heard())?.0;
-            self.sessions.remove(&quietest);
+            seats = self.sessions.remove(&quietest)?.seats;
         }
         let (ring, (post, inbox), mut changes) =
             (Ring::new(), mpsc::channel(INBOX), self.account.subscribe());
@@ -257,7 +291,7 @@ impl Peer {
                 }
             }
         });
-        self.sessions.insert(id, Session { ring, inbox: post.clone(), users: Arc::default() });
+        self.sessions.insert(id, Session { ring, inbox: post.clone(), users: Arc::default(), seats });
         Some(post)
     }
 }

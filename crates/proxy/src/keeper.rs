@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keybraid_exchange::lines::Delivery;
+use keybraid_exchange::lines::{Delivery, NOT_AWAITED};
 use keybraid_exchange::protocol::{End, Event, Job, Message, Outcome, Record, Says, Step, Terms};
 use keybraid_exchange::{clock, fetch};
 use rand::SeedableRng;
@@ -61,8 +61,20 @@ impl Keeper {
         let mut end = End::new(terms, is_master, Record::default(), StdRng::from_os_rng());
         let (ring, counts, mut last_event) = (&self.ring, &self.counts, None);
         let confirm = |mark| ring.find(mark, None).inspect(|entry| ring.confirm(entry));
+        // A key from before a reload is unknown to `end`, which therefore does not report its expiry.
+        let mut has_earlier_key = ring.in_force().is_some();
+        ring.set_max_age(max_age);
         loop {
             let now = clock::now();
+            has_earlier_key &= end.held().is_none();
+            if has_earlier_key && ring.in_force().is_none() {
+                has_earlier_key = false;
+                report(
+                    counts,
+                    last_event.insert(Event::Stopped("its key has passed its greatest age")),
+                    None,
+                );
+            }
             end.take_turn(now);
             let message = match end.next(now) {
                 Step::Send(message) => Some(message),
@@ -83,7 +95,7 @@ impl Keeper {
                         }
                         Job::Load { trial, .. } => {
                             let (mark, since) = (trial.held.key.mark(), trial.held.since);
-                            ring.load(trial.held.key.into(), since, since + max_age);
+                            ring.load(trial.held.key.into(), since);
                             // The master loads a key only once the slave has.
                             if is_master {
                                 confirm(mark);
@@ -112,7 +124,7 @@ impl Keeper {
                 Step::Wait(time) => tokio::select! {
                     delivery = self.inbox.recv() => {
                         let Some((message, peer, way_back)) = delivery else { return };
-                        ring.note_a_message();
+                        ring.note_a_message(matches!(&message.says, Says::Refused(why) if why == NOT_AWAITED));
                         end.spell_peer(&peer);
                         line = Some(way_back);
                         if !is_master && let Says::Holding(Some(mark)) | Says::Offer { holds: Some(mark), .. } = &message.says {

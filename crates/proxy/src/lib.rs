@@ -4,6 +4,7 @@
 //! has a TLS connection of its own, inside which it travels as [`record`]s. The format is in `FORMAT.md`.
 
 mod account;
+mod application;
 pub mod config;
 mod inbound;
 mod keeper;

@@ -8,6 +8,7 @@ use keybraid_exchange::protocol::{Millis, SECOND};
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry};
 
+use crate::record::BadRecord;
 use crate::ring::Ring;
 use crate::stream::Fault;
 
@@ -74,6 +75,13 @@ impl Counts {
 
     pub fn note(&self, fault: &Fault) {
         self.bad_records.add(matches!(fault, Fault::Record(_)).into());
+    }
+
+    /// An end that has restarted lacks the key that the other still has in force, so that alone is no sign of tampering.
+    pub fn note_in_opening(&self, fault: &Fault) {
+        if !matches!(fault, Fault::Record(BadRecord::UnknownKey)) {
+            self.note(fault);
+        }
     }
 
     /// Of the newest key in force.

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use keybraid_exchange::clock;
+use anyhow::{Result, anyhow, ensure};
 use keybraid_exchange::lines::{self, Address, QUEUE};
 use keybraid_exchange::protocol::{Millis, SECOND};
+use keybraid_exchange::{LEAST_SPARE_S, clock};
 use keybraid_tls::ClientConfig;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -14,12 +14,13 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::account::Account;
+use crate::application::Application;
 use crate::keeper::{INBOX, Keeper, Master, SessionId};
 use crate::metrics::Counts;
 use crate::record::{BadRecord, Kind, Side};
 use crate::ring::Ring;
 use crate::room::Room;
-use crate::stream::{Application, Fault, Stream};
+use crate::stream::{Fault, Stream};
 use crate::wire;
 
 /// How long a new connection waits for the other proxy, as through its restart. A lack of key does not count.
@@ -84,6 +85,11 @@ impl Pair {
     async fn open(&self, service: &str) -> Result<Stream> {
         let (mut deadline, mut pause) = (clock::now() + PATIENCE, FIRST_PAUSE);
         loop {
+            ensure!(
+                !self.ring.is_refused(),
+                "the proxy at {} does not list this peer, or has no room for it",
+                self.address
+            );
             let cause = if timeout(LONGEST_PAUSE, self.ring.until_in_force()).await.is_err() {
                 anyhow!("the proxy at {} is silent", self.address)
             } else {
@@ -93,7 +99,7 @@ impl Pair {
                     Err(_) => anyhow!("the proxy at {} does not answer", self.address),
                 }
             };
-            if self.ring.in_force().is_none() {
+            if self.may_lack_key() {
                 deadline = deadline.max(self.ring.heard() + PATIENCE);
                 pause = FIRST_PAUSE;
             }
@@ -103,6 +109,12 @@ impl Pair {
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
+    }
+
+    /// Whether either end may have paused. The other's greatest age may be as low as a file can set it.
+    fn may_lack_key(&self) -> bool {
+        let least_age = self.terms.borrow().account.common.times[0] + Millis::from(LEAST_SPARE_S) * SECOND;
+        self.ring.in_force().is_none_or(|entry| entry.age() >= least_age)
     }
 
     /// The inner error is the other proxy's refusal.
@@ -125,7 +137,7 @@ impl Pair {
             Ok((other, _)) => Fault::from(BadRecord::OutOfPlace(other)),
             Err(fault) => fault,
         };
-        self.counts.note(&fault);
+        self.counts.note_in_opening(&fault);
         Err(fault.into())
     }
 }
@@ -173,7 +185,7 @@ pub async fn accept(listener: TcpListener, routes: watch::Receiver<Route>, room:
 async fn serve(application: Application, pair: &Pair, service: &str) {
     let opened = tokio::select! {
         opened = Box::pin(pair.open(service)) => opened,
-        () = application.until_reset() => return,
+        _ = wire::until_failed(&application.0) => return,
     };
     match opened {
         Ok(stream) => stream.carry(application, &pair.counts).await,

@@ -115,12 +115,16 @@ impl Proxy {
     /// Changes all or nothing. It resets only the connections that the new settings would not allow.
     pub fn apply(&mut self, Settings { pairs, routes, offers, monitor, max_age }: Settings) -> Result<()> {
         let pair_count = pairs.len() + offers.as_ref().map_or(0, |(_, offers)| offers.peers.len());
-        let limit = self.room.limit_for(pair_count);
-        ensure!(limit > 0, "the limit on open files is too low for {pair_count} pairs");
         let mut wanted =
             HashSet::<_>::from_iter(routes.iter().map(|route| (Listening::Applications, route.0)));
         wanted.extend(offers.as_ref().map(|(address, _)| (Listening::Peers, *address)));
         wanted.extend(monitor.map(|address| (Listening::Monitor, address)));
+        let limit = self.room.limit_for(pair_count, wanted.len());
+        ensure!(
+            limit > 0,
+            "the limit on open files is too low for {pair_count} pairs on {} addresses",
+            wanted.len()
+        );
         let new = wanted.iter().filter(|place| !self.listeners.contains_key(place));
         let bound = new.map(|&place| Ok((place, listen(place.1)?))).collect::<Result<Vec<_>>>()?;
 

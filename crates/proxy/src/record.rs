@@ -24,6 +24,8 @@ pub enum Kind {
     Data = 4,
     /// The application has closed this direction in order.
     End = 5,
+    /// One byte that the application sent as TCP's urgent data.
+    Urgent = 6,
 }
 
 /// Which end seals a direction.
@@ -70,10 +72,15 @@ impl Header {
         let Some(&[kind, high, middle, low, ref mark @ ..]) = bytes.first_chunk::<HEADER_BYTES>() else {
             return Ok(None);
         };
-        let kinds = [Kind::Open, Kind::Accept, Kind::Refuse, Kind::Data, Kind::End];
+        let kinds = [Kind::Open, Kind::Accept, Kind::Refuse, Kind::Data, Kind::End, Kind::Urgent];
         let kind = kinds.into_iter().find(|it| *it as u8 == kind).ok_or(BadRecord::Malformed)?;
         let body_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
-        if body_bytes > if matches!(kind, Kind::Accept | Kind::End) { 0 } else { MAX_BODY_BYTES } {
+        let lengths = match kind {
+            Kind::Accept | Kind::End => 0..=0,
+            Kind::Urgent => 1..=1,
+            Kind::Open | Kind::Refuse | Kind::Data => 0..=MAX_BODY_BYTES,
+        };
+        if !lengths.contains(&body_bytes) {
             return Err(BadRecord::Malformed);
         }
         let header = Self { kind, body_bytes, mark: Mark::from_bytes(*mark) };

@@ -15,6 +15,8 @@ use crate::record::PairKey;
 
 /// How long after its greatest age a key waits for a connection's first record.
 const GRACE: Millis = 10 * SECOND;
+/// A caller that is refused asks again after a second.
+const REFUSAL_LASTS: Millis = 2 * SECOND;
 /// A day's keys at the default rate. A connection that is further behind is lost.
 const MAX_KEYS: usize = 86_400;
 
@@ -23,13 +25,14 @@ pub struct Entry {
     /// Both ends load keys in the same order.
     serial: u64,
     since: Millis,
-    expiry: Millis,
 }
 
 #[derive(Default)]
 struct Keys {
     all: VecDeque<Arc<Entry>>,
     loaded: u64,
+    /// It binds every key, whenever that was loaded.
+    max_age: Millis,
     /// The newest that both ends are known to have.
     confirmed: Option<Arc<Entry>>,
 }
@@ -37,6 +40,8 @@ struct Keys {
 pub struct Ring {
     keys: watch::Sender<Keys>,
     heard: AtomicU64,
+    /// Until then, the other end is taken to serve no such caller.
+    refused_until: AtomicU64,
 }
 
 impl Entry {
@@ -47,13 +52,17 @@ impl Entry {
 
 impl Ring {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { keys: watch::Sender::default(), heard: clock::now().into() })
+        Arc::new(Self { keys: watch::Sender::default(), heard: clock::now().into(), refused_until: 0.into() })
+    }
+
+    pub fn set_max_age(&self, max_age: Millis) {
+        self.keys.send_modify(|keys| keys.max_age = max_age);
     }
 
     /// Records under it are opened from now on. None is sealed until it is confirmed.
-    pub fn load(&self, key: PairKey, since: Millis, expiry: Millis) {
+    pub fn load(&self, key: PairKey, since: Millis) {
         self.keys.send_if_modified(|keys| {
-            keys.all.push_back(Arc::new(Entry { key, serial: keys.loaded, since, expiry }));
+            keys.all.push_back(Arc::new(Entry { key, serial: keys.loaded, since }));
             keys.loaded += 1;
             false
         });
@@ -87,7 +96,8 @@ impl Ring {
 
     /// The key to seal under. While there is none, nothing may pass.
     pub fn in_force(&self) -> Option<Arc<Entry>> {
-        self.keys.borrow().confirmed.clone().filter(|entry| clock::now() < entry.expiry)
+        let keys = self.keys.borrow();
+        keys.confirmed.clone().filter(|entry| entry.age() < keys.max_age)
     }
 
     pub async fn until_in_force(&self) -> Arc<Entry> {
@@ -103,9 +113,10 @@ impl Ring {
 
     /// Erases the keys that no connection can need.
     pub fn prune(&self, now: Millis) {
-        self.keys.send_if_modified(|Keys { all, confirmed, .. }| {
-            confirmed.take_if(|entry| now >= entry.expiry + GRACE);
-            let is_spent = |entry: &Arc<Entry>| now >= entry.expiry + GRACE && Arc::strong_count(entry) == 1;
+        self.keys.send_if_modified(|Keys { all, confirmed, max_age, .. }| {
+            let is_over = |entry: &Entry| now >= entry.since + *max_age + GRACE;
+            confirmed.take_if(|entry| is_over(entry));
+            let is_spent = |entry: &Arc<Entry>| is_over(entry) && Arc::strong_count(entry) == 1;
             while all.len() > MAX_KEYS || all.front().is_some_and(is_spent) {
                 all.pop_front();
             }
@@ -113,8 +124,14 @@ impl Ring {
         });
     }
 
-    pub fn note_a_message(&self) {
+    /// It `refuses` if the other end has no place for this caller.
+    pub fn note_a_message(&self, refuses: bool) {
         self.heard.store(clock::now(), Ordering::Relaxed);
+        self.refused_until.store(if refuses { clock::now() + REFUSAL_LASTS } else { 0 }, Ordering::Relaxed);
+    }
+
+    pub fn is_refused(&self) -> bool {
+        clock::now() < self.refused_until.load(Ordering::Relaxed)
     }
 
     /// When the other end last spoke of this session, or else when that began.
@@ -129,16 +146,17 @@ mod tests {
 
     use super::*;
 
-    fn load(ring: &Ring, expiry: Millis) -> Mark {
+    fn load(ring: &Ring, since: Millis) -> Mark {
         let key = Key::random(&mut rand::rng());
-        ring.load(key.clone().into(), 0, expiry);
+        ring.load(key.clone().into(), since);
         key.mark()
     }
 
     #[test]
     fn a_key_is_in_force_only_once_confirmed_and_until_its_age() {
         let ring = Ring::new();
-        let [stale, fresh] = [0, Millis::MAX].map(|expiry| ring.find(load(&ring, expiry), None).unwrap());
+        ring.set_max_age(1);
+        let [stale, fresh] = [0, Millis::MAX].map(|since| ring.find(load(&ring, since), None).unwrap());
         assert!(ring.in_force().is_none());
         ring.confirm(&stale);
         assert!(ring.in_force().is_none());
@@ -150,7 +168,7 @@ mod tests {
     #[test]
     fn a_connection_keeps_the_keys_from_its_last_on_and_cannot_go_back() {
         let ring = Ring::new();
-        let marks = [0; 4].map(|expiry| load(&ring, expiry));
+        let marks = [0; 4].map(|since| load(&ring, since));
         let last = ring.find(marks[1], None).unwrap();
         let found = |last: Option<&Entry>| marks.map(|mark| ring.find(mark, last).is_some());
         ring.prune(GRACE - 1);

@@ -12,9 +12,11 @@ use tokio::sync::oneshot;
 
 use crate::metrics::{Counts, Labels};
 
-/// A line, a listener, and a connection to each machine of the node.
-const FILES_PER_PAIR: usize = 4;
-const OTHER_FILES: usize = 128;
+/// A line, and a connection to each machine of the node.
+const FILES_PER_PAIR: usize = 3;
+/// A runtime's own.
+const FILES_PER_CARRIER: usize = 4;
+const OTHER_FILES: usize = 120;
 const MOST_HANDSHAKES: usize = 8192;
 
 /// Connections that pile up in a pause must leave the files with which the next key is fetched.
@@ -86,16 +88,17 @@ impl Carrier {
     }
 }
 
-struct Seat {
+/// It stands for two open files.
+pub struct Seat {
     room: Arc<Room>,
     pair: Labels,
-    carrier: usize,
+    carrier: Option<usize>,
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
         self.room.seats.lock().unwrap().give_back(&self.pair);
-        self.room.carriers[self.carrier].connections.fetch_sub(1, Relaxed);
+        self.carrier.inspect(|place| _ = self.room.carriers[*place].connections.fetch_sub(1, Relaxed));
     }
 }
 
@@ -103,7 +106,7 @@ impl Room {
     pub fn new() -> io::Result<Arc<Self>> {
         let carriers =
             (0..available_parallelism()?.get()).map(|_| Carrier::start()).collect::<Result<_, _>>()?;
-        let files = rlimit::Resource::NOFILE.get_soft()?.try_into().unwrap_or(usize::MAX);
+        let files = rlimit::increase_nofile_limit(u64::MAX)?.try_into().unwrap_or(usize::MAX);
         Ok(Arc::new(Self { carriers, files, seats: Mutex::default() }))
     }
 
@@ -111,9 +114,17 @@ impl Room {
         MOST_HANDSHAKES.min(self.files / 16)
     }
 
-    /// How many connections fit beside so many pairs.
-    pub fn limit_for(&self, pairs: usize) -> usize {
-        self.files.saturating_sub(OTHER_FILES + self.max_handshakes() + FILES_PER_PAIR * pairs) / 2
+    /// How many connections fit beside so many pairs and listeners.
+    pub fn limit_for(&self, pairs: usize, listeners: usize) -> usize {
+        let fixed = OTHER_FILES + FILES_PER_CARRIER * self.carriers.len() + self.max_handshakes();
+        self.files.saturating_sub(fixed + FILES_PER_PAIR * pairs + listeners) / 2
+    }
+
+    pub fn seat(self: &Arc<Self>, pair: &Counts) -> io::Result<Seat> {
+        self.seats.lock().unwrap().take(&pair.labels).map_err(|held| {
+            io::Error::other(format!("the limit on open files leaves this pair only {held} connections"))
+        })?;
+        Ok(Seat { room: self.clone(), pair: pair.labels.clone(), carrier: None })
     }
 
     pub fn set_limit(&self, limit: usize, pairs: usize) {
@@ -130,13 +141,11 @@ impl Room {
     where
         F: Future<Output = ()> + Send,
     {
-        self.seats.lock().unwrap().take(&pair.labels).map_err(|held| {
-            io::Error::other(format!("the limit on open files leaves this pair only {held} connections"))
-        })?;
+        let mut seat = self.seat(pair)?;
         let quietest = self.carriers.iter().enumerate().min_by_key(|(_, it)| it.connections.load(Relaxed));
         let (place, carrier) = quietest.expect("a machine has a core");
         carrier.connections.fetch_add(1, Relaxed);
-        let seat = Seat { room: self.clone(), pair: pair.labels.clone(), carrier: place };
+        seat.carrier = Some(place);
         let socket = socket.into_std()?;
         carrier.runtime.spawn(async move {
             if let Ok(socket) = TcpStream::from_std(socket) {

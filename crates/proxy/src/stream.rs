@@ -9,24 +9,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use socket2::SockRef;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::task::yield_now;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::application::{Application, Piece};
 use crate::metrics::Counts;
 use crate::record::{
     BadRecord, Binding, Direction, HEADER_BYTES, Header, Kind, MAX_BODY_BYTES, Side, TAG_BYTES,
 };
 use crate::ring::{Entry, Ring};
-use crate::wire::{BATCH_RECORDS, Reader, Writer, limit_backlog, poll_read, with_scratch};
+use crate::wire::{BATCH_RECORDS, Reader, Writer, until_failed, with_scratch};
 
 /// How often a quiet direction moves to the key in force, so that the other end can erase older ones.
 const HEARTBEAT: Duration = Duration::from_secs(5);
-/// How long an application's last bytes get to go ahead of its reset.
+/// How long the last bytes get to go ahead of a reset.
 const LAST_BYTES: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
@@ -37,23 +34,6 @@ pub enum Fault {
     Wire(#[from] io::Error),
     #[error(transparent)]
     Record(#[from] BadRecord),
-}
-
-/// An application's connection. Unless the far application has closed in order, it ends with a reset, even if this
-/// process is killed.
-pub struct Application(pub TcpStream);
-
-impl Application {
-    pub fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_zero_linger()?;
-        limit_backlog(&socket)?;
-        socket.set_nodelay(true)?;
-        Ok(Self(socket))
-    }
-
-    pub async fn until_reset(&self) {
-        let _ = self.0.ready(tokio::io::Interest::ERROR).await;
-    }
 }
 
 pub struct Sender {
@@ -90,9 +70,26 @@ impl Stream {
     }
 
     /// Returns once both directions have ended.
-    pub async fn carry(mut self, mut application: Application, counts: &Counts) {
-        let _open = counts.open();
-        let outcome = self.relay(&mut application.0, counts).await;
+    pub async fn carry(mut self, application: Application, counts: &Counts) {
+        let (_open, wire, ring) =
+            (counts.open(), self.receiver.wire.socket.clone(), self.receiver.ring.clone());
+        // The relay may be waiting for a key or for the other socket, and so meet neither failure.
+        let failure = async {
+            let fault = tokio::select! {
+                cause = until_failed(&application.0) => Fault::Application(cause),
+                cause = until_failed(&wire) => Fault::Wire(cause),
+            };
+            // If the other proxy has gone, no key will come.
+            if matches!(fault, Fault::Application(_)) || ring.in_force().is_some() {
+                sleep(LAST_BYTES).await;
+            }
+            fault
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.relay(&application, counts) => outcome,
+            fault = failure => Err(fault),
+        };
         drop(application);
         match outcome {
             Ok(()) => self.part().await,
@@ -115,12 +112,12 @@ impl Stream {
         let _ = tokio::join!(self.sender.wire.close(), self.receiver.wire.until_closed());
     }
 
-    async fn relay(&mut self, application: &mut TcpStream, counts: &Counts) -> Result<(), Fault> {
-        let (Self { sender, receiver }, (from, to)) = (self, application.split());
+    async fn relay(&mut self, application: &Application, counts: &Counts) -> Result<(), Fault> {
+        let Self { sender, receiver } = self;
         let was_reset = AtomicBool::new(false);
-        let mut sending = pin!(sender.forward(from, &was_reset, counts));
+        let mut sending = pin!(sender.forward(application, &was_reset, counts));
         let delivered = {
-            let mut delivering = pin!(receiver.deliver(to, counts));
+            let mut delivering = pin!(receiver.deliver(application, counts));
             tokio::select! {
                 biased;
                 sent = &mut sending => return { sent?; delivering.await },
@@ -165,7 +162,7 @@ impl Sender {
 
     async fn forward(
         &mut self,
-        mut from: ReadHalf<'_>,
+        from: &Application,
         was_reset: &AtomicBool,
         counts: &Counts,
     ) -> Result<(), Fault> {
@@ -175,18 +172,20 @@ impl Sender {
         loop {
             let turn = poll_fn(|cx| {
                 let Some(entry) = self.ring.in_force() else { return Poll::Ready(Ok(Turn::Paused)) };
-                with_scratch(|room| {
-                    match poll_read(&mut from, cx, &mut room[..BATCH_RECORDS * MAX_BODY_BYTES]) {
-                        Poll::Pending => heartbeat.poll_tick(cx).map(|_| Ok(Turn::Quiet)),
-                        Poll::Ready(Err(cause)) => Poll::Ready(Err(Fault::Application(cause))),
-                        Poll::Ready(Ok(0)) => Poll::Ready(Ok(Turn::Closed)),
-                        Poll::Ready(Ok(count)) => {
-                            for body in room[..count].chunks_mut(MAX_BODY_BYTES) {
-                                let (head, tag) = self.records.seal(&entry.key, Kind::Data, body);
-                                self.wire.queue([&head, body, tag.as_ref()])?;
-                            }
-                            Poll::Ready(Ok(Turn::Sealed(count)))
+                with_scratch(|room| match from.poll_read(cx, &mut room[..BATCH_RECORDS * MAX_BODY_BYTES]) {
+                    Poll::Pending => heartbeat.poll_tick(cx).map(|_| Ok(Turn::Quiet)),
+                    Poll::Ready(Err(cause)) => Poll::Ready(Err(Fault::Application(cause))),
+                    Poll::Ready(Ok(Piece { bytes: 0, .. })) => Poll::Ready(Ok(Turn::Closed)),
+                    Poll::Ready(Ok(Piece { bytes: count, is_urgent })) => {
+                        let (urgent, plain) = room[..count].split_at_mut(is_urgent.into());
+                        let plain = plain.chunks_mut(MAX_BODY_BYTES).map(|body| (Kind::Data, body));
+                        for (kind, body) in
+                            is_urgent.then_some((Kind::Urgent, urgent)).into_iter().chain(plain)
+                        {
+                            let (head, tag) = self.records.seal(&entry.key, kind, body);
+                            self.wire.queue([&head, body, tag.as_ref()])?;
                         }
+                        Poll::Ready(Ok(Turn::Sealed(count)))
                     }
                 })
             });
@@ -233,16 +232,7 @@ impl Receiver {
         Ok(Some((header.kind, place.start + HEADER_BYTES..place.end - TAG_BYTES)))
     }
 
-    /// If the other proxy has gone, no key will come.
-    async fn until_in_force(&self) -> io::Result<()> {
-        tokio::select! {
-            biased;
-            _ = self.ring.until_in_force() => Ok(()),
-            cause = self.wire.until_failed() => Err(cause),
-        }
-    }
-
-    async fn deliver(&mut self, mut to: WriteHalf<'_>, counts: &Counts) -> Result<(), Fault> {
+    async fn deliver(&mut self, to: &Application, counts: &Counts) -> Result<(), Fault> {
         loop {
             // All the records that one read has brought go out in one write.
             let mut bodies = Vec::new();
@@ -256,8 +246,8 @@ impl Receiver {
                 Vec::from_iter(bodies.into_iter().map(|body| IoSlice::new(&self.wire.bytes[body])));
             let (mut rest, mut count) = (&mut pieces[..], 0);
             while !rest.is_empty() {
-                self.until_in_force().await?;
-                let written = to.write_vectored(rest).await.map_err(Fault::Application)?;
+                self.ring.until_in_force().await;
+                let written = to.write(rest).await.map_err(Fault::Application)?;
                 IoSlice::advance_slices(&mut rest, written);
                 counts.received.add(written as u64);
                 count += written;
@@ -268,11 +258,14 @@ impl Receiver {
                     give_way(count).await;
                     self.wire.receive().await?;
                 }
+                Some((Kind::Urgent, body)) => {
+                    self.ring.until_in_force().await;
+                    to.write_urgent(self.wire.bytes[body.start]).await.map_err(Fault::Application)?;
+                    counts.received.add(1);
+                }
                 Some((Kind::End, _)) => {
-                    self.until_in_force().await?;
-                    // From here on a close is the truth, and a reset could drop bytes that the kernel still has.
-                    SockRef::from(to.as_ref()).set_linger(None).map_err(Fault::Application)?;
-                    return to.shutdown().await.map_err(Fault::Application);
+                    self.ring.until_in_force().await;
+                    return to.finish().await.map_err(Fault::Application);
                 }
                 Some((other, _)) => return Err(BadRecord::OutOfPlace(other).into()),
             }

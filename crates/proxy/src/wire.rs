@@ -6,17 +6,16 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::net::Shutdown;
 use std::ops::Range;
-use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustls::Connection;
-use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
+use socket2::{SockRef, Socket, TcpKeepalive};
+use tokio::io::Interest;
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::record::{Binding, MAX_RECORD_BYTES};
 
@@ -40,13 +39,37 @@ pub fn limit_backlog(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_notsent_lowat(BATCH_BYTES as u32)
 }
 
-pub fn poll_read(
-    socket: impl AsyncRead + Unpin,
+/// What a read has given, and whether the socket may have more already.
+pub struct Read<T> {
+    pub value: T,
+    pub has_more: bool,
+}
+
+/// Reads once the socket is ready. If that has emptied it, the next read waits for news, which saves a system call.
+pub fn poll_read_with<T>(
+    socket: &TcpStream,
     cx: &mut Context,
-    room: &mut [u8],
-) -> Poll<io::Result<usize>> {
-    let (mut socket, mut room) = (socket, ReadBuf::new(room));
-    Pin::new(&mut socket).poll_read(cx, &mut room).map_ok(|()| room.filled().len())
+    mut read: impl FnMut(&Socket) -> io::Result<Read<T>>,
+) -> Poll<io::Result<T>> {
+    loop {
+        ready!(socket.poll_read_ready(cx))?;
+        let mut got = None;
+        let outcome = socket.try_io(Interest::READABLE, || {
+            let Read { value, has_more } = read(&SockRef::from(socket))?;
+            got = Some(value);
+            if has_more { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }
+        });
+        match (got, outcome) {
+            (Some(value), _) => return Poll::Ready(Ok(value)),
+            (None, Err(cause)) if cause.kind() != ErrorKind::WouldBlock => return Poll::Ready(Err(cause)),
+            _ => {}
+        }
+    }
+}
+
+/// It reads nothing.
+pub async fn until_failed(socket: &TcpStream) -> io::Error {
+    socket.ready(Interest::ERROR).await.err().unwrap_or(ErrorKind::ConnectionReset.into())
 }
 
 /// One task has both halves, so the lock is never waited for.
@@ -60,7 +83,7 @@ impl Tls {
 }
 
 pub struct Reader {
-    socket: OwnedReadHalf,
+    pub socket: Arc<TcpStream>,
     tls: Tls,
     /// What has come and has not been consumed begins at `start`.
     pub bytes: Vec<u8>,
@@ -68,7 +91,7 @@ pub struct Reader {
 }
 
 pub struct Writer {
-    socket: OwnedWriteHalf,
+    socket: Arc<TcpStream>,
     tls: Tls,
 }
 
@@ -86,9 +109,9 @@ pub fn split(socket: TcpStream, mut tls: Connection) -> io::Result<(Reader, Writ
     tls.set_buffer_limit(None);
     let mut bytes = Vec::new();
     take_plaintext(&mut tls, &mut bytes);
-    let ((reading, writing), tls) = (socket.into_split(), Tls(Arc::new(Mutex::new(tls))));
-    let reader = Reader { socket: reading, tls: tls.clone(), bytes, start: 0 };
-    Ok((reader, Writer { socket: writing, tls }, binding.map_err(io::Error::other)?))
+    let (socket, tls) = (Arc::new(socket), Tls(Arc::new(Mutex::new(tls))));
+    let reader = Reader { socket: socket.clone(), tls: tls.clone(), bytes, start: 0 };
+    Ok((reader, Writer { socket, tls }, binding.map_err(io::Error::other)?))
 }
 
 fn take_plaintext(tls: &mut Connection, bytes: &mut Vec<u8>) {
@@ -123,7 +146,10 @@ impl Reader {
         self.tidy();
         poll_fn(|cx| {
             with_scratch(|scratch| {
-                let count = ready!(poll_read(&mut self.socket, cx, scratch))?;
+                let count = ready!(poll_read_with(&self.socket, cx, |mut socket| {
+                    let count = io::Read::read(&mut socket, scratch)?;
+                    Ok(Read { value: count, has_more: count == scratch.len() })
+                }))?;
                 Poll::Ready(self.decrypt(&scratch[..count]))
             })
         })
@@ -144,11 +170,6 @@ impl Reader {
         }
     }
 
-    /// It reads nothing.
-    pub async fn until_failed(&self) -> io::Error {
-        self.socket.ready(Interest::ERROR).await.err().unwrap_or(ErrorKind::ConnectionReset.into())
-    }
-
     /// Discards whatever comes until then.
     pub async fn until_closed(&mut self) {
         while self.receive().await.is_ok() {
@@ -165,41 +186,16 @@ impl Writer {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        poll_fn(|cx| {
-            let mut tls = self.tls.lock();
-            while tls.wants_write() {
-                match tls.write_tls(&mut Polled(&mut self.socket, cx)) {
-                    Err(cause) if cause.kind() == ErrorKind::WouldBlock => return Poll::Pending,
-                    written => written?,
-                };
-            }
-            Poll::Ready(Ok(()))
-        })
-        .await
+        while self.tls.lock().wants_write() {
+            let write = || self.tls.lock().write_tls(&mut &*SockRef::from(&*self.socket));
+            self.socket.async_io(Interest::WRITABLE, write).await?;
+        }
+        Ok(())
     }
 
     pub async fn close(&mut self) -> io::Result<()> {
         self.tls.lock().send_close_notify();
         self.flush().await?;
-        self.socket.shutdown().await
-    }
-}
-
-struct Polled<'a, 'b>(&'a mut OwnedWriteHalf, &'a mut Context<'b>);
-
-impl Write for Polled<'_, '_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
-        match Pin::new(&mut *self.0).poll_write_vectored(self.1, pieces) {
-            Poll::Ready(written) => written,
-            Poll::Pending => Err(ErrorKind::WouldBlock.into()),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        SockRef::from(&*self.socket).shutdown(Shutdown::Write)
     }
 }

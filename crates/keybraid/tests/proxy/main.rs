@@ -1,5 +1,6 @@
 //! `keybraid proxy`, as real processes.
 
+mod faults;
 mod rig;
 mod tap;
 mod wire;

@@ -116,10 +116,27 @@ impl Rig {
     }
 
     pub fn restart(&mut self, end: usize) {
+        self.restart_as(end, self.command(end));
+    }
+
+    /// With one core, and no more open files than that.
+    pub fn restart_with_files(&mut self, end: usize, files: u32) {
+        let (plain, mut command) = (self.command(end), Command::new("sh"));
+        let core = (0..).find(|core| rustix::thread::sched_getaffinity(None).unwrap().is_set(*core)).unwrap();
+        command.arg("-c").arg(format!("ulimit -n {files} && exec taskset -c {core} \"$0\" \"$@\""));
+        command.arg(plain.get_program()).args(plain.get_args());
+        self.restart_as(end, command);
+    }
+
+    pub fn log(&self, end: usize) -> String {
+        std::fs::read_to_string(self.file(end).with_extension("log")).unwrap_or_default()
+    }
+
+    fn restart_as(&mut self, end: usize, mut command: Command) {
         self.kill(end);
         let log =
             std::fs::File::options().create(true).append(true).open(self.file(end).with_extension("log"));
-        self.proxies[end] = Some(self.command(end).stderr(log.unwrap()).spawn().unwrap());
+        self.proxies[end] = Some(command.stderr(log.unwrap()).spawn().unwrap());
     }
 
     /// Changes the file, and returns what the proxy made of it.
@@ -180,7 +197,7 @@ impl Drop for Rig {
     fn drop(&mut self) {
         for end in [ALICE, BOB] {
             self.kill(end);
-            println!("{}", std::fs::read_to_string(self.file(end).with_extension("log")).unwrap_or_default());
+            println!("{}", self.log(end));
         }
     }
 }

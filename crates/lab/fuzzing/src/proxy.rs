@@ -10,11 +10,12 @@ use rand::rngs::StdRng;
 
 use crate::{Target, texts};
 
-const SENT: [(Kind, &[u8]); 5] = [
+const SENT: [(Kind, &[u8]); 6] = [
     (Kind::Open, b"ledger"),
     (Kind::Data, b"pay 10"),
     (Kind::Data, b""),
     (Kind::Data, b"pay 10"),
+    (Kind::Urgent, b"!"),
     (Kind::End, b""),
 ];
 

@@ -1,0 +1,85 @@
+//! An application's connection to its proxy.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::Shutdown;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+use crate::wire::{Read, limit_backlog, poll_read_with};
+
+/// The proxy's kernel answers the other application's own probes, so it must find a machine that has gone. That takes a minute.
+const PROBES: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(20))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(4);
+
+/// Unless the far application has closed in order, it ends with a reset, even if this process is killed.
+pub struct Application(pub TcpStream);
+
+/// What one read has brought. None at all is an orderly close.
+pub struct Piece {
+    pub bytes: usize,
+    /// The first of them was sent as TCP's urgent data.
+    pub is_urgent: bool,
+}
+
+impl Application {
+    pub fn new(socket: TcpStream) -> io::Result<Self> {
+        socket.set_zero_linger()?;
+        limit_backlog(&socket)?;
+        socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;
+        SockRef::from(&socket).set_out_of_band_inline(true)?;
+        Ok(Self(socket))
+    }
+
+    /// The kernel ends a read before an urgent byte, so that byte begins the read that passes it.
+    pub fn poll_read(&self, cx: &mut Context, room: &mut [u8]) -> Poll<io::Result<Piece>> {
+        poll_read_with(&self.0, cx, |mut socket| {
+            let state = self.state()?;
+            // What came between the look and the read could begin with one.
+            if !state.intersects(PollFlags::IN | PollFlags::ERR | PollFlags::HUP) {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            let (bytes, has_urgent) = (io::Read::read(&mut socket, room)?, state.contains(PollFlags::PRI));
+            let is_urgent = has_urgent && !self.state()?.contains(PollFlags::PRI);
+            Ok(Read { value: Piece { bytes, is_urgent }, has_more: has_urgent || bytes == room.len() })
+        })
+    }
+
+    pub async fn write(&self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.0.async_io(Interest::WRITABLE, || SockRef::from(&self.0).send_vectored(pieces)).await
+    }
+
+    pub async fn write_urgent(&self, byte: u8) -> io::Result<()> {
+        self.0
+            .async_io(Interest::WRITABLE, || SockRef::from(&self.0).send_out_of_band(&[byte]))
+            .await
+            .map(drop)
+    }
+
+    /// Closes this direction in order, once every byte has left. Linux gives up a closed socket's within minutes.
+    pub async fn finish(&self) -> io::Result<()> {
+        let socket = SockRef::from(&self.0);
+        socket.set_tcp_notsent_lowat(1)?;
+        let has_sent_all = || match self.state()?.contains(PollFlags::OUT) {
+            true => Ok(()),
+            false => Err(ErrorKind::WouldBlock.into()),
+        };
+        self.0.async_io(Interest::WRITABLE, has_sent_all).await?;
+        // From here on a close is the truth, and a reset could drop bytes that are still on their way.
+        socket.set_linger(None)?;
+        socket.shutdown(Shutdown::Write)
+    }
+
+    fn state(&self) -> io::Result<PollFlags> {
+        let mut sockets = [PollFd::new(&self.0, PollFlags::IN | PollFlags::PRI | PollFlags::OUT)];
+        rustix::io::retry_on_intr(|| poll(&mut sockets, Some(&Timespec::default())))?;
+        Ok(sockets[0].revents())
+    }
+}
