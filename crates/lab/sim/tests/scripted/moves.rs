@@ -1,5 +1,6 @@
 //! Applications that change node. The checker holds every pair's IDs to their order throughout.
 
+mod kept;
 mod tokens;
 
 use keybraid_core::view::register::{self, Ballot, Verb};

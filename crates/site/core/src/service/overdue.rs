@@ -75,6 +75,9 @@ impl Overdue {
     /// How this order goes on from an earlier call.
     pub fn resume(&mut self, env: &mut Env, stocks: &mut Stocks, order: &Order) -> Option<Stage> {
         let pair = (!self.0.is_empty()).then(|| self.0.get_mut(&names(&order.request)))??;
+        // The pair may have been served at another node meanwhile. A new order meets the same checks, and is told why.
+        let elsewhere = stocks.common.last_elsewhere(env, &order.request);
+        let last = pair.sent.max(elsewhere.filter(|_| !env.tenure.may_have_been_recovered())?);
         let is_needed = env.now >= pair.is_served_until || order.request.retry.is_some();
         loop {
             let place = pair.kept.iter().position(|(kept, ..)| is_like(kept, &order.request))?;
@@ -84,7 +87,7 @@ impl Overdue {
             match stage {
                 Stage::Issue(_, begun) => return Some(Stage::Issue(order, begun)),
                 Stage::Reply(mut reply)
-                    if reply.ids[0] > pair.sent && is_needed && are_whole(env, stocks, &reply.ids) =>
+                    if reply.ids[0] > last && is_needed && are_whole(env, stocks, &reply.ids) =>
                 {
                     let backing = match &mut reply.to {
                         Caller::Master(Backing::Confirmed { order, .. } | Backing::Destination(order)) => {

@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::serials::Serials;
 use crate::waiting::Wait;
-use crate::{KeyId, Refusal, RequestId, Served};
+use crate::{IssueRequest, KeyId, Refusal, RequestId, Served};
 
 /// How an order ended. Each gets exactly one.
 pub(crate) enum StockEvent {
@@ -46,13 +46,17 @@ impl Common {
         if pad_for.is_some() {
             return Some(KeyId::default());
         }
-        let moves = &env.config.moves;
+        Some(self.ledger.pairs.last_issued(request).max(self.last_elsewhere(env, request)?))
+    }
+
+    /// The like, but only for the IDs that other homes and copies may have given it.
+    pub fn last_elsewhere(&self, env: &Env, request: &IssueRequest) -> Option<KeyId> {
         if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
             return None;
         }
-        let mut floor = moves.floor((&request.master, env.me()), (&request.slave, request.slave_node))?;
-        floor = floor.max(self.serials.rivals_ceiling);
-        Some(self.ledger.pairs.last_issued(request).max(KeyId::before(floor)))
+        let floor =
+            env.config.moves.floor((&request.master, env.me()), (&request.slave, request.slave_node))?;
+        Some(KeyId::before(floor.max(self.serials.rivals_ceiling)))
     }
 
     /// New IDs for a pair at this node, if it can have any.

@@ -163,3 +163,23 @@ fn a_machine_that_was_replaced_in_a_pause_records_no_key_as_expired() {
     }
     assert!(net.world().trail(A.into()).iter().all(|entry| entry.event != AuditEvent::Expired));
 }
+
+/// K2530 and K2651.
+#[test]
+fn a_lost_disk_at_the_masters_node_only_starts_a_keys_time_again() {
+    for (is_empty, loses_deeds) in [(true, false), (true, true), (false, false)] {
+        let (mut net, pair) = with_lifetime(10);
+        let backup = net.back_up();
+        let [collected, left] = [(); 2].map(|()| net.ask(&pair).unwrap());
+        net.wait(3 * SECOND);
+        let recorder = net.recorder(A).filter(|_| loses_deeds);
+        let nodes = Vec::from_iter([A].into_iter().chain(recorder));
+        assert!(!nodes.contains(&B), "the test stages nothing");
+        net.restart(&nodes, if is_empty { DiskFate::Empty } else { backup });
+        net.wait(9 * SECOND);
+        net.collect(&pair, &collected).unwrap();
+        net.wait(16 * SECOND);
+        assert_eq!(net.collect(&pair, &left).unwrap_err(), Denied::NotFound, "{is_empty}, {loses_deeds}");
+        assert!(EVERY_NODE.iter().all(|node| !net.disk_holds(*node, left.keys[0].1.expose())));
+    }
+}
