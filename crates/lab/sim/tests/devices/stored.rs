@@ -196,3 +196,37 @@ fn witnesses_that_restart_together_cost_only_the_reserve_and_that_is_counted() {
         keybraid_bugs::open_bug("L2273", "the reserve went", || assert!(gone < reserve, "the reserve went"));
     }
 }
+
+/// L2590. After a restart, the link has no session either, and tries for one with seeds.
+#[test]
+fn a_pass_stays_in_its_device_while_the_far_one_is_down_and_each_loss_is_counted() {
+    for (outage_s, loses_secrets) in [(15, false), (1800, false), (1800, true)] {
+        let mut net = Net::cold_on(&[(A, R1, PASS_KBPS)]);
+        net.world().device_habits(0).large_store_bytes = Some(5 * PASS_BYTES);
+        let _for_good = net.break_link(A, R1, LinkFault::Cut);
+        net.world().load_devices(0, 1000);
+        net.wait(10 * SECOND);
+        net.world().device_habits(0).far_end_refuses = true;
+        if loses_secrets {
+            net.restart(&[R1], DiskFate::Empty);
+        }
+        let before = drawn(&net);
+        net.world().load_devices(0, PASS_BYTES);
+        net.wait(outage_s * SECOND);
+        assert!(
+            drawn(&net) - before < PASS_BYTES / 5,
+            "{} bytes were drawn in {outage_s} s",
+            drawn(&net) - before
+        );
+
+        net.world().device_habits(0).far_end_refuses = false;
+        net.within(60 * SECOND, |net| net.pool_bytes(A, R1) > PASS_BYTES / 10);
+        net.wait(60 * SECOND);
+        // Each block also spends a few bytes on its digest.
+        let (lost, counted) = (lost(&mut net), net.link(A, R1).unkept_bytes);
+        assert!(
+            (lost.saturating_sub(1000)..=lost).contains(&counted) && counted > 0,
+            "{counted} of {lost} are counted"
+        );
+    }
+}

@@ -6,6 +6,7 @@ use super::block::{HEADER_BYTES, bytes_in};
 use super::cadence::Cadence;
 use super::probes::{Doubt, Probes};
 use super::tally::Tally;
+use super::window::Window;
 use crate::decay::Fading;
 use crate::wire::FarStore;
 use crate::{DeviceKey, DeviceState, MAX_KEYS_PER_DRAW, Micros, SECOND};
@@ -43,6 +44,7 @@ pub(super) struct Device {
     made: Cadence,
     tally: Tally,
     probes: Probes,
+    pub window: Window,
     /// The most that its unanswered draw may bring.
     asked_bytes: u32,
     repeated_bytes: Fading<REPEATS_ALARM_S>,
@@ -76,6 +78,22 @@ struct Flush {
 impl Device {
     pub fn has_block(&self) -> bool {
         bytes_in(&self.gathered) >= HEADER_BYTES as usize
+    }
+
+    /// Whether a block of its keys may be begun.
+    pub fn is_ready(&self, now: Micros) -> bool {
+        self.has_block() && !self.window.is_paused(now)
+    }
+
+    /// How many of the gathered keys the next block takes.
+    pub fn block_len(&self) -> usize {
+        let mut room = self.window.bytes().map_or(usize::MAX, |bytes| bytes as usize);
+        let fits = |key: &&DeviceKey| {
+            let has_room = room > 0;
+            room = room.saturating_sub(key.bytes.len());
+            has_room
+        };
+        self.gathered.iter().take_while(fits).count()
     }
 
     /// Whether it has as much waiting as one block should hold.
@@ -154,14 +172,15 @@ impl Device {
 
     /// Takes what has been gathered, for a block.
     pub fn begin_block(&mut self, now: Micros) -> Vec<DeviceKey> {
-        self.has_drawn_ahead =
-            self.block_limit().is_some_and(|limit| bytes_in(&self.gathered) > limit as usize);
+        let keys = Vec::from_iter(self.gathered.drain(..self.block_len()));
+        self.has_drawn_ahead = self.block_limit().is_some_and(|limit| bytes_in(&keys) > limit as usize);
         self.last_block = Some(now);
-        std::mem::take(&mut self.gathered)
+        keys
     }
 
     /// The far end could not fetch a block. If its store is small, it has dropped the keys that were drawn meanwhile.
-    pub fn on_unavailable(&mut self) {
+    pub fn on_unavailable(&mut self, now: Micros, lost_bytes: u64, bytes_per_s: u32) {
+        self.window.on_failed(now, lost_bytes, bytes_per_s);
         if self.draw_every().is_some() {
             self.gathered.clear();
         }
@@ -170,6 +189,7 @@ impl Device {
     /// The far end has dropped some of a block, and so perhaps the keys behind it. A smaller store has dropped
     /// all that it could not hold. Of another nobody knows how much, so it starts with a few seconds of the link's rate.
     pub fn on_lacking(&mut self, now: Micros, bytes_per_s: u32) {
+        self.window.on_answered();
         if self.has_drawn_ahead {
             self.overruns = Some((self.overruns.map_or(0, |(count, _)| count + 1), now));
         }
@@ -197,6 +217,7 @@ impl Device {
 
     pub fn on_pad(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
         (self.flush, self.probes.is_unconfirmed) = (None, false);
+        self.window.on_answered();
         self.confirmed.on_block(now, bytes, bytes_per_s);
         self.pad_bytes.add(now, bytes);
     }
@@ -227,6 +248,7 @@ impl Devices {
             made: Cadence::new(now),
             tally: Tally::default(),
             probes: Probes::default(),
+            window: Window::default(),
             asked_bytes: 0,
             repeated_bytes: Fading::default(),
             pad_bytes: Fading::default(),
@@ -270,6 +292,10 @@ impl Devices {
     pub fn on_far_store(&mut self, number: u8, store: FarStore) {
         self.far_stores.insert(number, store);
         self.get(number).into_iter().for_each(|device| device.far = store);
+    }
+
+    pub fn gathered_bytes(&self) -> u64 {
+        self.by_number.values().map(|device| bytes_in(&device.gathered) as u64).sum()
     }
 
     /// What they have made so far, drawn or not. `None` if one does not count what it holds.

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use follower::Following;
 use leader::{Leading, Pace};
 
-use super::block::{Block, HEADER_BYTES, Kind, Pad};
+use super::block::{Block, HEADER_BYTES, Kind, Pad, bytes_in};
 use super::cadence::Cadence;
 use super::devices::{Devices, FLUSH_GROWTH, MAX_FLUSH};
 use crate::carrier::spent::{Origin, SpentKeys};
@@ -39,6 +39,8 @@ pub(super) struct Intake {
     awaits_denial: bool,
     least_draw: u32,
     next_secret: Micros,
+    /// What has been drawn, less the repeats and what has become a seed or pad.
+    staked_bytes: u64,
 }
 
 impl Intake {
@@ -53,6 +55,7 @@ impl Intake {
             awaits_denial: false,
             least_draw: HEADER_BYTES,
             next_secret: now + SECRET_LIFETIME,
+            staked_bytes: 0,
         }
     }
 
@@ -93,9 +96,18 @@ impl Intake {
         if keys.is_empty() && self.spec.ends.leader == env.me() {
             self.cadence.on_empty_draw(env.now);
         }
+        self.staked_bytes += bytes_in(&keys) as u64;
         self.devices.on_drawn(env.now, device, keys, self.spec.bytes_per_s);
         self.devices.expect_bursts(self.spec.stated_period());
         self.alarm(env, AlarmKind::Eavesdropping, self.devices.is_any_eavesdropped());
+    }
+
+    /// What the leader has drawn and given up, since the far end did not confirm it.
+    pub fn unconfirmed_bytes(&self) -> u64 {
+        let under_way =
+            self.leading.values().map(Leading::bytes).sum::<u64>() + self.devices.gathered_bytes();
+        let under_way = under_way + self.pace.seed_bytes();
+        self.staked_bytes.saturating_sub(under_way)
     }
 
     /// Either end has learnt that a block's two copies differ.
@@ -118,6 +130,7 @@ impl Intake {
         let (pad, bytes_per_s) = (block.pad(), self.spec.bytes_per_s);
         self.cadence.on_block(env.now, pad.span.len, bytes_per_s);
         if channel.leads {
+            self.staked_bytes -= block.bytes.len() as u64;
             let device = self.devices.get(block.offer.device).into_iter();
             device.for_each(|device| device.on_pad(env.now, pad.span.len, bytes_per_s));
             self.alarm(env, AlarmKind::NoKey, self.devices.is_any_overdue(env.now));
