@@ -37,7 +37,7 @@ word C_GetFunctionList(struct list **list) {
 """
 
 
-@bug("S2627", "open", "exited with 0, and now it cannot start", seconds=20, programs=["softhsm2-util"])
+@bug("S2627", "fixed", seconds=20, programs=["softhsm2-util"])
 def wrapped_at_once(control: bool) -> Faults:
     """The delay only fixes the order. In the control, east begins once west has ended."""
     hsm = Hsm()

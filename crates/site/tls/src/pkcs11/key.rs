@@ -96,7 +96,12 @@ pub(crate) fn generate(uri: &str, kind: KeyKind) -> Result<(), Error> {
         let mut private = named.template(ObjectClass::PRIVATE_KEY);
         private.extend(kept_inside());
         private.extend([Attribute::Sign(true), Attribute::Decrypt(false), Attribute::Unwrap(false)]);
-        session.inner.generate_key_pair(&mechanism, &public, &private)?;
+        let (public, private) = session.inner.generate_key_pair(&mechanism, &public, &private)?;
+        // A token allows two keys of one name, and then neither could be used.
+        if session.inner.find_objects(&uri.template(ObjectClass::PRIVATE_KEY))?.len() > 1 {
+            [private, public].into_iter().try_for_each(|half| session.inner.destroy_object(half))?;
+            return Err(Fault::Final("another command has just made a key of this name. Try again".into()));
+        }
         Ok(())
     })
 }
@@ -112,7 +117,7 @@ pub(super) fn kept_inside() -> [Attribute; 4] {
 
 impl Key {
     fn read(session: &mut Session, uri: &Uri) -> Result<Self, Fault> {
-        let private = session.require(uri, ObjectClass::PRIVATE_KEY)?;
+        let private = session.require_private(uri)?;
         let public = public_half(session, uri, private)?;
         let unusable =
             || Fault::Final("it must be RSA of 2,048 to 8,192 bits, P-256, P-384, P-521 or Ed25519".into());
@@ -242,7 +247,7 @@ impl Signer for InToken {
         let (key, scheme, message) = (self.key.clone(), self.scheme, message.to_vec());
         let signed = call(&self.key.uri, QUICK, move |session, uri| {
             if !session.found.contains_key(uri) {
-                let private = session.require(uri, ObjectClass::PRIVATE_KEY)?;
+                let private = session.require_private(uri)?;
                 key.check(session, private)?;
                 session.found.insert(uri.clone(), private);
             }

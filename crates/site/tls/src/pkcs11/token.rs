@@ -76,9 +76,9 @@ impl Session {
         }
     }
 
-    pub fn require(&self, uri: &Uri, class: ObjectClass) -> Result<ObjectHandle, Fault> {
-        let kind = if class == ObjectClass::SECRET_KEY { "secret" } else { "private" };
-        self.find(uri, class)?.ok_or_else(|| Fault::Passing(format!("the token has no such {kind} key")))
+    pub fn require_private(&self, uri: &Uri) -> Result<ObjectHandle, Fault> {
+        self.find(uri, ObjectClass::PRIVATE_KEY)?
+            .ok_or_else(|| Fault::Passing("the token has no such private key".into()))
     }
 }
 

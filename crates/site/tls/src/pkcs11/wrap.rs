@@ -48,7 +48,7 @@ pub fn unwrapped(file: &[u8]) -> Result<Zeroizing<Vec<u8>>, Error> {
 }
 
 impl Wrapper {
-    /// It makes the token's key, unless there is one of that name.
+    /// It makes the token's key, unless there is one of that name. Two processes may each make one, so any of them will do.
     pub fn new(uri: &str) -> Result<Arc<Self>, Error> {
         let (mut key, mut nonce) = (Zeroizing::new([0; KEY_BYTES]), [0; NONCE_LEN]);
         aws_lc_rs::rand::fill(&mut *key).and(aws_lc_rs::rand::fill(&mut nonce)).map_err(Error::invalid)?;
@@ -59,8 +59,8 @@ impl Wrapper {
                 .extend([Attribute::KeyType(KeyType::AES), Attribute::ValueLen((KEY_BYTES as u64).into())]);
             template.extend([Attribute::Encrypt(true), Attribute::Decrypt(true)]);
             template.extend([Attribute::Wrap(false), Attribute::Unwrap(false)]);
-            let outer = match session.find(uri, ObjectClass::SECRET_KEY)? {
-                Some(found) => found,
+            let outer = match session.inner.find_objects(&uri.template(ObjectClass::SECRET_KEY))?.first() {
+                Some(found) => *found,
                 None => session.inner.generate_key(&Mechanism::AesKeyGen, &template)?,
             };
             // Some tokens write their own in its place.
@@ -127,10 +127,17 @@ fn unwrap_key(uri: &str, wrapped: Vec<u8>, limit: Duration) -> Result<Zeroizing<
     let (&nonce, text) = wrapped.split_first_chunk::<NONCE_LEN>().ok_or_else(damaged)?;
     let text = text.to_vec();
     call(&Uri::parse(uri)?, limit, move |session, uri| {
-        let outer = session.require(uri, ObjectClass::SECRET_KEY)?;
-        session.inner.decrypt(&gcm(&mut { nonce })?, outer, &text).map(Zeroizing::new).map_err(|failure| {
-            Fault::Passing(format!("{}. Another key may have wrapped this file", Fault::from(failure)))
-        })
+        // Of several with its name, only the right one passes GCM's check.
+        let mut fault = "the token has no such secret key".to_owned();
+        for outer in session.inner.find_objects(&uri.template(ObjectClass::SECRET_KEY))? {
+            match session.inner.decrypt(&gcm(&mut { nonce })?, outer, &text) {
+                Ok(key) => return Ok(Zeroizing::new(key)),
+                Err(failure) => {
+                    fault = format!("{}. Another key may have wrapped this file", Fault::from(failure))
+                }
+            }
+        }
+        Err(Fault::Passing(fault))
     })
 }
 
