@@ -1,7 +1,5 @@
 # A2873: the Java client takes keys from servers whose certificates the Rust client refuses
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** CLI29, CRT22 and CRT5.
@@ -26,6 +24,8 @@ In the first, a department's CA can pose as any node, although `ca.pem` marks it
 
 **Cause, read.** `Trust.fromPem` (`java/src/main/java/keybraid/Trust.java`) only leaves marked CAs out of the anchors, so the server can send one as an intermediate. The JDK ignores an anchor's dates and constraints, and falls back to the common name. `Tls.shakeHands` checks CRLs only against what the server sent.
 
-**Fix.** Check the built path, anchor included, for marked keys, CRLs, dates, constraints and usage. Require an alternative name. Put these cases in the clients' shared suite.
+**Fix.** After the JDK's own check, `Chains` looks for a path by the Rust client's rules: up to a trusted CA through no key that is barred from certifying nodes, and on through the file. Each certificate on it must be in date and on no CRL, and each CA's length, usage and name constraints must hold, as must those of its latest renewal. `Hosts` matches only alternative names, and takes a host with an underscore.
 
-**Test.** `bugs/cases/a2873_java_trusts_what_rust_refuses.py`.
+**Cost.** Each handshake verifies the path's signatures twice.
+
+**Test.** `crates/client/tests/suite/test_servers.py`, which gives all three clients thirteen good servers and thirteen bad ones.

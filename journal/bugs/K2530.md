@@ -1,7 +1,5 @@
 # K2530: after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
 
-**Known issue.** No fix has landed.
-
 **Found by** a model checking a record of clients.
 
 **Promises.** KEY18 (a restart only starts a key's time again), SVC6 and SEC11. Unlike K2403, it needs no change of lifetime.
@@ -16,6 +14,8 @@
 
 **Cause, traced by reading.** `Ledger::restore` (`crates/site/core/src/stock/ledger/mod.rs`) enters a key that has come back through `HeldKey::new`. That sets `may_be_issued_later` whenever the key has no owner, as here. `Terms::expiry` (`terms.rs`) then adds `UNISSUED_LIFETIME`, 600 s. That margin suits a destination, which cannot see a key issued. But a source issues only keys that its own run has bound.
 
-**Fix.** Clear the flag in `restore` when this node is the stock's source, as is done for guests. Look at the other callers of `HeldKey::new` that run at a source, such as recalled deeds.
+**Fix.** A key that comes back to its source gets no time for being issued later, since a source issues only the keys that it has ready. One that an old disk has with no owner loses that time once its deed is believed.
 
-**Test.** `bugs/cases/k2530_lifetime_after_a_lost_disk.py`.
+**Elsewhere.** An old disk whose recorder is lost too cannot tell which of its ready keys were issued, or when. That is [K2531](K2531.md)'s kind: a key's age is stored nowhere.
+
+**Test.** `a_lost_disk_at_the_masters_node_only_starts_a_keys_time_again`, in `crates/lab/sim/tests/scripted/delivery/lifetimes.rs`.

@@ -1,7 +1,5 @@
 # K2567: a reload that lowers the proxy's `max_age_s` does not bind the key in force
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promises.** PXY4 (once a key reaches `max_age_s` nothing passes, as after a revocation), PXY11 (a reload changes all or nothing). `docs/proxy.md` states no exception.
@@ -17,6 +15,6 @@
 
 **Cause.** By reading. `Keeper::run` in `crates/proxy/src/keeper.rs` gives `Ring::load` a fixed expiry, `since + max_age`. A reload starts a new `End`, but the ring's entries keep theirs. So the old age holds for as long as no new key comes, which is the only time that it matters. A rise during a shortage should likewise have no effect; that was not run.
 
-**Fix.** Keep only `since` in each entry, and the greatest age in the ring, where a reload can set it.
+**Fix.** An entry has only the time of its key, and the ring has the greatest age, which each reload sets.
 
-**Test.** `bugs/cases/k2567_reload_leaves_the_old_age.py`.
+**Test.** `a_reload_binds_the_key_in_force_to_its_greatest_age`, in `crates/keybraid/tests/proxy/faults.rs`.

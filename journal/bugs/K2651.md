@@ -12,6 +12,6 @@
 
 **Cause (traced).** `Ledger::restore` enters a key that comes back with no pair, so `HeldKey::new` sets `may_be_issued_later`. `Terms::expiry` then adds `UNISSUED_LIFETIME`, which is 600 s. `Ledger::believe` (`ledger/deeds.rs`) learns from the deed that it was issued, and leaves the flag set.
 
-**Fix.** Clear the flag in `believe`, and reset `first_expiry`. In virtual time the key then goes after 104 s. The rest is the stock's longest lifetime, which a key also gets after a plain restart.
+**Fix.** It is [K2530](K2530.md).
 
-**Elsewhere (by reading).** A key whose deed is lost or erased still gets the ten minutes, as the collected one in seed 12096627906708 seems to.
+**Test.** That bug's.

@@ -1,7 +1,5 @@
 # L2562: after a dead connection, the Java client loses its last key in an `abort` or a crash
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promises.** CLI26 (after `abort`, the last keys can be collected again), CLI23 (as the Rust client does).
@@ -20,6 +18,6 @@ Expected: the key, marked as a possible repeat, as the Rust and Python clients g
 
 **Cause.** By reading; the timing fits. `Machine.send` in `java/src/main/java/keybraid/Machine.java` gives the abandoned try `FINISH_WITHIN`, and then calls `giveUp`. That takes every idle connection and sends `Request.NOTHING` on each. By then the retry's connection is idle, so the node takes its reply for read, one second after the caller got the key.
 
-**Fix.** `giveUp` should part only with connections that were idle before the failed try began, and a connection whose last reply held collected keys should be reset, not parted. That also spares the new, sound connection.
+**Fix.** A failed try parts only with the connections that have lain idle since before it began. One that has served a call since is sound, and its caller may not have saved that call's keys.
 
-**Test.** `bugs/cases/l2562_java_abort_loses_the_last_key.py`.
+**Test.** `test_a_crash_leaves_the_last_key_after_a_connection_has_died_in_silence`, in `crates/client/tests/suite/test_clients.py`.

@@ -1,7 +1,5 @@
 # L2565: the end of a reply is lost if its reader has half-closed, and stops reading for some minutes
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promise.** PXY7: if a program stops reading, its records wait, for up to 86,400 keys.
@@ -17,6 +15,6 @@
 
 **Cause.** By reading; the times fit. `Stream::carry` in `crates/proxy/src/stream.rs` drops the application's socket as soon as both directions have ended, although the kernel still has unsent bytes. Linux ends such an ownerless socket once its window has stayed shut for some minutes.
 
-**Fix.** Keep the socket until its send queue is empty, or it has failed. Otherwise state the limit in `docs/proxy.md`.
+**Fix.** The proxy closes its direction only once the kernel has sent every byte, so the socket has an owner for as long as its reader is stopped.
 
-**Test.** `bugs/cases/l2565_reply_does_not_wait_for_a_slow_reader.py`.
+**Test.** `a_connection_is_kept_until_its_reader_has_taken_the_end_of_a_reply`, in `crates/keybraid/tests/proxy/faults.rs`.

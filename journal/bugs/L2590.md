@@ -1,7 +1,5 @@
 # L2590: while the far device is down for seconds, a link draws and drops the near one's whole store, uncounted
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** DEV22 (what a link cannot keep stays in the device), DEV23 (discards are counted), B11.
@@ -18,6 +16,11 @@
 
 **Cause (read; the counts fit).** `Intake::on_confirm` (`crates/site/core/src/carrier/link/intake/leader.rs`) drops a block that comes back `Unavailable`. `Device::on_unavailable` sets no pause, and the room has not shrunk, so `draw` takes as much again at once. `unkept_bytes` (`balance.rs`) counts only confirmed intake.
 
-**Fix.** Keep the block and name it again, or draw only backed-off probes until one is confirmed. Count what is drawn and never confirmed, as S2599's losses are too.
+**Fix.** Each device has a [window](../../crates/site/core/src/carrier/link/window.rs). When the far end cannot fetch a block or a seed, the link pauses for a quarter of the outage so far, and tries again with the least that makes a block. The pause grows to a second, or until the tries cost a tenth of the link's rate. Each confirmed block widens the window eightfold.
+What is drawn and never confirmed now counts in `link_unkept_bytes_total`.
 
-**Test.** `bugs/cases/l2590_far_device_restarts_during_a_pass.py`.
+Naming the failed block again was not taken. The far device may have given a part of it, and would then say that it lacks the block, which flushes the backlog.
+
+**Cost.** A link comes back up to one pause later, and takes four blocks to regain its size.
+
+**Test.** `a_pass_stays_in_its_device_while_the_far_one_is_down_…`, in `crates/lab/sim/tests/devices/stored.rs`.

@@ -1,7 +1,5 @@
 # L2850: after a takeover, an acknowledged key expires early, and its slave gets 400
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the core.
 
 **Promise broken.** KEY18 and KEY1.
@@ -16,8 +14,12 @@
 
 **Cause,** by reading; the times fit. `ReadyKeys::inherit` (`crates/site/core/src/stock/source/ready.rs`) sets `bound_at` to now. The destination still counts 600 s and a lifetime from the bind, so a takeover can cost a key ten minutes. Renumbering would mend that, but a far pair takes carried keys as they are. `Ledger::on_dropped` then compares only lifetimes, and ends the key.
 
-**Fix.** Store the keys' age in the pledge. Or issue an inherited key as `Promise::Renewed`, so that it is sent again if dropped.
+**Fix.** The destination's ten minutes are shared out. The run that binds a key gives it up after 570 s, and an heir, which cannot know its age, has 30 s to issue or renumber it.
+Takeovers in a row, or one that waits long for its witnesses, can still outlast that. So an inherited key is also issued as `Promise::Renewed`, and is sent again if its destination drops it.
 
-**Elsewhere,** not run: each further takeover resets the age again.
+Storing the age in the pledge was not taken. The standby would also need to know when each record reached it, and a hand-over's list would need a new message.
+`Renewed` alone is not enough: with a dead relay the key cannot be sent again.
 
-**Test.** `bugs/cases/l2850_inherited_key_ends_early.py`.
+**Cost.** An idle stock replaces its ready keys 5% more often. An heir that cannot reach the destination for 30 s discards the ready keys that it inherited.
+
+**Test.** `crates/lab/sim/tests/scripted/distance/inherited.rs`. Each of its three fails without the fix.

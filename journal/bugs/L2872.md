@@ -1,7 +1,5 @@
 # L2872: Python's `close` finishes a key that a cancelled collection never returned
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** CLI18 and B1. The manual says to ask the same client again, which a program that is shutting down does not do.
@@ -18,6 +16,8 @@
 
 **Cause, traced.** The Rust call has ended, so its keys wait in `Unreturned`. `Client::close` (`crates/python/src/lib.rs`) does not look there. It shows the node that every reply was read, and the only copies and their token then go with the process.
 
-**Fix.** Skip that last request while `Unreturned` holds anything. By reading, a later call on the same connection has the same effect, and a `KeyboardInterrupt` that is caught inside `with` takes the same path.
+**Fix.** A collection's connection stays out of use until Python has returned its keys, so no later request shows that they were read. `close` sends no last request while any key is unreturned, and resets those connections.
 
-**Test.** `bugs/cases/l2872_python_close_finishes_a_cancelled_key.py`.
+**Cost.** A cancelled collection holds a connection until its keys are asked for again, up to 256 of them.
+
+**Test.** `test_a_key_that_no_call_returned_outlasts_later_calls_and_a_close`, in `crates/python/tests/test_client.py`.

@@ -1,7 +1,5 @@
 # P2561: new connections are reset, not kept waiting, while only the called proxy lacks a key
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promise.** PXY4: old and new connections wait, and go on with the next key; the lower of the two ends' `max_age_s` holds.
@@ -19,6 +17,6 @@ It also shows with 120 at both ends, if the called proxy restarts during the lac
 
 **Cause.** Traced by the logs. `Pair::open` in `crates/proxy/src/outbound.rs` extends its deadline only while its own ring has no key in force. The called end (`Inbound::open`) waits for a key inside the 10 s of `OPENING`, or finds the record's key unknown, and drops the connection. The caller counts that as a proxy that is away.
 
-**Fix.** Let the caller treat `Holding(None)` from the called end as a pause, or have the two ends agree on the lower age. The test `either_end_alone_keeps_to_its_greatest_age` has only an old connection.
+**Fix.** The caller's patience does not run while its newest key is older than the least `max_age_s` that a file could have, and the other proxy is heard.
 
-**Test.** `bugs/cases/p2561_new_connection_is_reset_in_a_pause.py`.
+**Test.** `a_new_connection_waits_while_only_the_called_end_lacks_a_key`, in `crates/keybraid/tests/proxy/faults.rs`.

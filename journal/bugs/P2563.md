@@ -15,4 +15,6 @@
 
 **Cause.** By reading; the count of connections fits. `Machine.borrow` in `java/src/main/java/keybraid/Machine.java` dials only if `dialling < waiting.size()`. The first try leaves at its timeout, but its dial still counts until `Connection.HANDSHAKE_LIMIT_MS`, which is twice the deadline. So every later try waits for the dead dial. The Rust client drops a dial with its try.
 
-**Fix.** Do not count a dial that is older than `FIRST_PATIENCE`. `keepWarm` uses the same count, so a dead handshake with the spare machine should block a failover in the same way; that was not run.
+**Fix.** No call waits for a dial that is over 1.5 s old, and the spare machine is dialled again beside such a one.
+
+**Test.** `test_a_dead_handshake_holds_up_only_one_try`, in `crates/client/tests/suite/test_clients.py`.

@@ -1,7 +1,5 @@
 # P2569: a caller that no `[[inbound]]` lists waits 15 s, and the called proxy logs nothing
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promise.** PXY8: a connection that is refused is reset at once, and both logs say why.
@@ -17,6 +15,6 @@
 
 **Cause.** By reading. `Inbound::welcome` in `crates/proxy/src/inbound.rs` drops an unlisted caller with a message at the level `debug`, and tells it nothing. `Pair::open` then takes the other proxy to be away.
 
-**Fix.** Warn, at a limited rate. Answer the caller's `Ask` with a refusal that `Pair::open` treats as final. By reading, a called proxy that has no room (`room.run`) also closes with no `refuse` record, so its caller tries for 15 s.
+**Fix.** The called proxy warns once for each such name, and keeps the line for a second to refuse its `Ask`. While that refusal is fresh, the caller resets new connections at once and logs why.
 
-**Test.** `bugs/cases/p2569_unlisted_peer_is_not_refused_at_once.py`.
+**Test.** `both_logs_say_that_a_caller_is_not_listed`, in `crates/keybraid/tests/proxy/faults.rs`.

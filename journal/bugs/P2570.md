@@ -1,7 +1,5 @@
 # P2570: a shared Java client fails a call after its kept connections die, since it retries on another dead one
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promise.** CLI23: it retries as the Rust client does, and threads can share one.
@@ -17,6 +15,6 @@
 
 **Cause.** By reading; the count of connections fits. In `java/src/main/java/keybraid/Machine.java`, `giveUp` clears the idle connections only `FINISH_WITHIN`, a second, after a try has timed out. The next try begins after 10 ms, borrows another dead one, and waits 4 s, past the deadline. Rust's `Pool::ask` clears them as the try is abandoned. Rust also sets a TCP keepalive of 10 s, which keeps a firewall's entry; Java's `Connection` sets none.
 
-**Fix.** Clear the idle connections at once when a try is abandoned after 500 ms of silence, and let the later timer reset only its own. That mends L2562 too. Set a keepalive.
+**Fix.** The idle connections go as soon as a try is abandoned after 500 ms of silence, as in Rust. Each has a keepalive of 10 s.
 
-**Test.** `bugs/cases/p2570_java_retries_on_another_dead_connection.py`.
+**Test.** `test_java_tries_no_second_connection_of_those_that_died_together`, in `crates/client/tests/suite/test_clients.py`.

@@ -102,12 +102,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2141](K2141.md): a moved slave's new home keeps a finished key that a silent holder knew of
 - [K2143](K2143.md): a retired gateway's IDs go to other pairs
 - [K2146](K2146.md): after a lost disk, read keys beyond a stock's newest 2,048 stayed stored until they expired
-- [K2322](K2322.md) (**open**): after two moves, a collected key can stay stored at its slave's former home
+- [K2322](K2322.md): after two moves, a collected key can stay stored at its slave's former home
+- [K2401](K2401.md): a key that was dropped while it was being sent again was later shipped with no bytes
 - [K2503](K2503.md) (**open**): `revoke` does not erase uncollected keys within a lost site
-- [K2530](K2530.md) (**open**): after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
+- [K2530](K2530.md): after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
 - [K2531](K2531.md) (**open**): a restart undoes a lower `key_lifetime_s` for keys that were issued under it
 - [K2532](K2532.md) (**open**): one late collection and one orderly restart start the minute again for all newer keys that were read under a token
-- [K2567](K2567.md) (**open**): a reload that lowers the proxy's `max_age_s` does not bind the key in force
+- [K2567](K2567.md): a reload that lowers the proxy's `max_age_s` does not bind the key in force
 - [K2651](K2651.md): a key outlives its lifetime by ten minutes once its master's node has lost its disk
 - [K2852](K2852.md) (**open**): `revoke` does not erase keys that came back from a stopped copy
 - [K2853](K2853.md) (**open**): after a move, a new key from one master starts the minute again for another master's read keys
@@ -303,13 +304,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2271](L2271.md) (**limit**): an imported key is lost with all disks of its gateway and its slave's node
 - [L2273](L2273.md) (**limit**): a link discards its reserve when its witnesses restart together
 - [L2311](L2311.md) (**open**): audit entries are lost if a node with no standby and its recorder each lose a disk, however far apart
-- [L2562](L2562.md) (**open**): after a dead connection, the Java client loses its last key in an `abort` or a crash
-- [L2565](L2565.md) (**open**): the end of a reply is lost if its reader has half-closed, and stops reading for some minutes
-- [L2590](L2590.md) (**open**): while the far device is down for seconds, a link draws and drops the near one's whole store, uncounted
-- [L2850](L2850.md) (**open**): after a takeover, an acknowledged key expires early, and its slave gets 400
+- [L2562](L2562.md): after a dead connection, the Java client loses its last key in an `abort` or a crash
+- [L2565](L2565.md): the end of a reply is lost if its reader has half-closed, and stops reading for some minutes
+- [L2590](L2590.md): while the far device is down for seconds, a link draws and drops the near one's whole store, uncounted
+- [L2850](L2850.md): after a takeover, an acknowledged key expires early, and its slave gets 400
 - [L2856](L2856.md) (**open**): `retire-node` loses a key within a silent node, if its one neighbour is back on a very recent copy
 - [L2870](L2870.md) (**open**): applying the Kubernetes manifests takes running pods' keys away, so they cannot start again
-- [L2872](L2872.md) (**open**): Python's `close` finishes a key that a cancelled collection never returned
+- [L2872](L2872.md): Python's `close` finishes a key that a cancelled collection never returned
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -421,7 +422,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1960](A1960.md): a machine whose key's token is away heard of no revocation, and served revoked applications over open connections
 - [A2200](A2200.md): a revoked application gets a key as a cut heals
 - [A2592](A2592.md) (**open**): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
-- [A2873](A2873.md) (**open**): the Java client takes keys from servers whose certificates the Rust client refuses
+- [A2873](A2873.md): the Java client takes keys from servers whose certificates the Rust client refuses
 
 ## Wrong answers
 
@@ -652,11 +653,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2274](W2274.md): `doctor` passed rare long stalls, and failed frequent short ones
 - [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
 - [W2310](W2310.md) (**open**): a collected key can be recorded as `expired` if its slave's node then loses its disk
-- [W2320](W2320.md) (**open**): a slave that has just moved to its master's site can get 401 from the standby
+- [W2320](W2320.md): the search sent a moved slave's call to a copy whose daemon would not admit it
 - [W2321](W2321.md) (**open**): a retry can get new keys after both applications have moved off a dead node
-- [W2500](W2500.md) (**open**): a master that moves away and back within 3 s of a refused call gets a lower ID
+- [W2500](W2500.md): a master that moves away and back within 3 s of a refused call gets a lower ID
 - [W2501](W2501.md) (**open**): after one old or lost disk, a retry gets a second key although the recorder has its token
-- [W2571](W2571.md) (**open**): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
+- [W2571](W2571.md): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
 - [W2598](W2598.md) (**open**): a peer's key is taken under an ID that one of our own pairs has, so one ID goes to two pairs
 - [W2600](W2600.md) (**open**): a void of all is answered `voided` while all but the latest 1,024 keys can still be collected
 - [W2621](W2621.md) (**open**): `explain` says that nothing was wrong in a period when the pair was refused at a node that it has since left
@@ -671,7 +672,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2763](W2763.md) (**open**): a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
 - [W2851](W2851.md) (**open**): a retry gets a second key after the new home's lifetime, while the first still waits
 - [W2854](W2854.md) (**open**): W2501 also gives a second key to a retry within a site that has a recovery node
-- [W2855](W2855.md) (**open**): W2500's falling ID also comes with far keepers, and with `evacuate --back`
+- [W2855](W2855.md): W2500's falling ID also comes with far keepers, and with `evacuate --back`
 - [W2874](W2874.md) (**open**): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
 - [W2876](W2876.md) (**open**): `node --check` and `doctor` pass a storage key that does not open the data
 - [W2878](W2878.md) (**open**): between a move's two proposals, a slave does collect new keys, against the manual
@@ -885,17 +886,17 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2300](S2300.md): a stream of changes can hold up `admin` for minutes in a large network
 - [S2417](S2417.md) (**open**): one short stall of the standby, and then a kill, stops the site
 - [S2418](S2418.md) (**open**): a cut that reaches the partner first stops the site, even before the machine dies
-- [S2560](S2560.md) (**open**): one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
-- [S2564](S2564.md) (**open**): a full proxy with many services runs out of open files, and then stops for good
-- [S2566](S2566.md) (**open**): the proxy never notices that a program's machine has gone, and defeats the other program's keepalive
+- [S2560](S2560.md): one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
+- [S2564](S2564.md): a full proxy with many services runs out of open files, and then stops for good
+- [S2566](S2566.md): the proxy never notices that a program's machine has gone, and defeats the other program's keepalive
 - [S2568](S2568.md) (**open**): rounds that the slave cannot finish fill the pair's quota, and stop a proxy or tunnel long after the repair
-- [S2572](S2572.md) (**open**): when the calling proxy stops, a target with unread input is never reset, and its write hangs
+- [S2572](S2572.md): when the calling proxy stops, a target with unread input is never reset, and its write hangs
 - [S2594](S2594.md) (**open**): after a peer's outage, a master that sends tokens gets `quota` for all its pairs until the refused calls' keys expire
 - [S2595](S2595.md) (**open**): after a slow spell at the far gateway, all of a master's pairs stay stopped until keys that nobody was given expire
 - [S2599](S2599.md) (**open**): a slow device that keeps up with its link gives no key at all while it has a backlog
 - [S2620](S2620.md) (**open**): a `renew` that misses a machine with its key in an HSM blocks that machine's renewals, and every later change exits with 1
 - [S2626](S2626.md) (**open**): `replace` exits with 0 but makes a bundle that cannot start, if `node.toml` names the machine's key by a URI
-- [S2627](S2627.md) (**open**): two machines that run `storage-key --wrap` at once can leave one, which exited with 0, unable to open its data
+- [S2627](S2627.md): two machines that run `storage-key --wrap` at once can leave one, which exited with 0, unable to open its data
 - [S2629](S2629.md): once a lost site is retired, moving either application stops retries for its keys within the site
 - [S2650](S2650.md) (**open**): a recovery node is accepted for a site that can never be recovered, and nothing says so
 - [S2700](S2700.md) (**open**): calls hang for seconds in a takeover by a machine that restarted 3 s before
@@ -1035,10 +1036,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2433](P2433.md) (**open**): clients stay with the standby, and ask an heir too late
 - [P2435](P2435.md) (**open**): at 70% of the peak, a stall of 60 to 150 ms costs thousands of rekeys
 - [P2502](P2502.md) (**open**): after a recovery and a move, a retry for a key within the lost site gets only `catching_up`
-- [P2561](P2561.md) (**open**): new connections are reset, not kept waiting, while only the called proxy lacks a key
+- [P2561](P2561.md): new connections are reset, not kept waiting, while only the called proxy lacks a key
 - [P2563](P2563.md): one dead handshake shuts the Java client out of a healthy node for 10 s
-- [P2569](P2569.md) (**open**): a caller that no `[[inbound]]` lists waits 15 s, and the called proxy logs nothing
-- [P2570](P2570.md) (**open**): a shared Java client fails a call after its kept connections die, since it retries on another dead one
+- [P2569](P2569.md): a caller that no `[[inbound]]` lists waits 15 s, and the called proxy logs nothing
+- [P2570](P2570.md): a shared Java client fails a call after its kept connections die, since it retries on another dead one
 - [P2591](P2591.md) (**open**): a master's extension of 2,026 to 2,048 bytes gets `peer_unreachable` for ever between two Keybraid networks
 - [P2593](P2593.md) (**open**): revoking one application stops all other pairs across its gateway for seconds, and again every 9 s while voids are owed
 - [P2596](P2596.md) (**open**): when about 130 pairs' far node is down, healthy pairs from the same node are refused too
@@ -1091,3 +1092,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T1494](T1494.md): on a busy host, a drill's proxy runs out of open files
 - [T2142](T2142.md): the judge took a destination for a holder of the master's token
 - [T2211](T2211.md): the search allowed nothing for a takeover in its minute of moving on
+- [T2462](T2462.md): `--trace` changed a third of simulated runs

@@ -1,7 +1,5 @@
 # S2560: one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promises.** PXY1 (an unchanged program's connections), B9.
@@ -18,6 +16,8 @@
 
 **Cause.** `Sender::forward` in `crates/proxy/src/stream.rs` reads through `wire::poll_read`. The kernel ends a read at the urgent mark. Tokio takes a short read for an empty socket, clears its readiness, and no new event comes. The socket lacks `SO_OOBINLINE`, so the kernel skips the byte. By reading; it fits what was seen.
 
-**Fix.** Read with `try_read` until `WouldBlock`. For the byte, either set `SO_OOBINLINE`, which gives an extra byte to readers that would skip it, or add a record kind and send it on as urgent. Say which in `docs/proxy.md`. `SO_OOBINLINE` alone should leave the stall.
+**Fix.** The socket takes urgent data in line, and the proxy looks at its state before each read. A read that passes the mark began with the urgent byte, which goes as a record of a new kind and is written as urgent again. Passing it as ordinary data would spoil the stream of a reader that skips it.
 
-**Test.** `bugs/cases/s2560_urgent_byte_stalls_a_stream.py`.
+**Cost.** One `poll` for each read from a program. A proxy of 0.5.0 resets a connection that brings it such a record.
+
+**Test.** `an_urgent_byte_arrives_as_urgent_and_holds_up_nothing`, in `crates/keybraid/tests/proxy/faults.rs`.

@@ -1,7 +1,5 @@
 # S2564: a full proxy with many services runs out of open files, and then stops for good
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promises.** PXY10 (when open files run short, new connections are reset and keys still come), B9.
@@ -17,8 +15,6 @@
 
 **Cause.** Traced. `Room::limit_for` in `crates/proxy/src/room.rs` allows 128 files, and 4 for each pair. But each service has a listener. When the node's connection ends, a waiting `accept` takes its file. A paused stream (`Turn::Paused` in `stream.rs`) never looks at its application, so none is freed.
 
-**Fix.** Count the files that are open after `apply`, and raise the soft limit as the node does. End a paused stream whose application has reset.
+**Fix.** The proxy raises its soft limit, and counts each listener and each core's files. A peer's sessions past its second take seats. A paused stream ends with its program's reset, by [S2572](S2572.md)'s fix.
 
-**Elsewhere (not run).** Each core's carrier has 4 files, so about 45 cores should do it with one service. A called proxy's 64 sessions count as one pair.
-
-**Test.** `bugs/cases/s2564_proxy_runs_out_of_files_for_good.py`.
+**Test.** `a_full_proxy_with_many_services_…` and `a_paused_connection_ends_with_its_applications_reset`, in `crates/keybraid/tests/proxy/faults.rs`.

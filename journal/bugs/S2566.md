@@ -1,7 +1,5 @@
 # S2566: the proxy never notices that a program's machine has gone, and defeats the other program's keepalive
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promises.** PXY5 (if a connection is cut, both programs get a reset), B9.
@@ -17,8 +15,8 @@
 
 **Cause.** By reading. `Application::new` in `crates/proxy/src/stream.rs` sets no keepalive. The proxies' heartbeats write nothing to a program, and the called proxy's kernel answers the server's probes. The target's socket has the same gap.
 
-**Fix.** Set the keepalive there, as `wire::split` does.
+**Fix.** A program's socket has a keepalive, which gives up after a minute.
 
-**Nearby.** When one connection between the proxies died silently, the two programs were reset only after 938 and 944 s (one run). Heartbeats leave bytes unacknowledged, so that socket's 30 s probes never start. A limit on the silence of a peer that has a key, and is being read, would mend that.
+**Elsewhere.** A silent line between the proxies still takes the kernel's 15 minutes, as a direct connection with unacknowledged bytes does.
 
 **Test.** `bugs/cases/s2566_dead_client_is_never_noticed.py`.

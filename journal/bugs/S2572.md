@@ -1,7 +1,5 @@
 # S2572: when the calling proxy stops, a target with unread input is never reset, and its write hangs
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promises.** PXY5 (if a proxy stops, both programs get a reset), B9.
@@ -20,6 +18,6 @@ The target then writes 32 MiB. Expected: a reset. Got: the write hangs, for 40 s
 
 **Cause.** By reading, in `crates/proxy/src/stream.rs`. Nothing watches the wire. `Sender::forward` waits in `Turn::Paused` for a key, which the dead session never gets. `Receiver::deliver` waits in `write_vectored`, and looks at the wire only between writes. The target reads only after its write, so all three wait for ever.
 
-**Fix.** In `relay`, race both directions against the wire's `until_failed`, at least while paused. Watch the application's reset there too, which S2564 needs.
+**Fix.** `Stream::carry` races the whole relay against an error on either socket, and the separate watch is gone. The last bytes then have 10 s, unless the other proxy has gone and no key is in force.
 
-**Test.** `bugs/cases/s2572_target_is_never_reset.py`.
+**Test.** `a_target_that_reads_nothing_is_reset_when_the_caller_stops`, in `crates/keybraid/tests/proxy/faults.rs`.

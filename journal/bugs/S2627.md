@@ -1,7 +1,5 @@
 # S2627: two machines that run `storage-key --wrap` at once can leave one, which exited with 0, unable to open its data
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** HSM15 and HSM13, and so KEY3.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `Wrapper::new` (`crates/site/tls/src/pkcs11/wrap.rs`) looks for the label and then generates, and tokens allow duplicates. `Session::find` (`token.rs`) refuses two matches.
 
-**Fix.** Give each new key a random ID, and put that in the wrapped file's URI. For existing files, try each match: GCM shows the right one.
+**Fix.** Any wrapping key of that name wraps, and a file is opened by trying each, since only the right one passes GCM's check. That also opens the files that are shut today.
 
-**Elsewhere.** `generate` in `key.rs`.
+**Elsewhere.** `generate` destroys the private key that it has just made if another of that name has appeared, and fails.
 
 **Test.** `bugs/cases/s2627_two_wrapping_keys_of_one_name.py`.

@@ -1,11 +1,9 @@
-# W2320: a slave that has just moved to its master's site can get 401 from the standby
+# W2320: the search sent a moved slave's call to a copy whose daemon would not admit it
 
-**Known issue.** The key is kept, so ask again. It lasts while the standby has the move and its partner does not.
+**Found by** [the last check's seeds](../reviews/last-check-seeds-0.5.0.md), 5499758139059 and 40684130227891, as a final 401 for a good key.
 
-**Found by** [the last check's seeds](../reviews/last-check-seeds-0.5.0.md), 5499758139059 and 40684130227891. Both fail on 0.4.0's build too.
+**Cause,** traced by a model studying the seeds. The fault was the search's. The call went to a *second copy* that lacked the move, and a daemon admits no slave that it takes to live elsewhere. The search guarded its other calls so, but not `call_copy`. A standby that has a move before its partner already waits, by `Follow::known_to`.
 
-**Cause,** by the trace and the code. The standby passes the call on, and the active machine finds the key in a stock for the slave's former home. It knows of no such stay, so `Stocks::examine` answers `WrongPair`, which is final.
+**Fix.** The search calls a copy only for a slave that the copy would admit.
 
-**No fix was tried.** A key whose tag fits the pair shows that the machine is behind, so that call should get `catching_up`. The general rule is that a passed call names its edition, and gets no final answer from a machine that lacks it.
-
-**Test.** `the_seeds_of_w2320_w2321_and_k2322_show_them`, in `crates/lab/sim/tests/search.rs`.
+**Test.** `the_seeds_of_w2320_k2322_k2401_and_s2423_pass`, in `crates/lab/sim/tests/search.rs`.

@@ -1,7 +1,5 @@
 # W2500: a master that moves away and back within 3 s of a refused call gets a lower ID
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the core.
 
 **Promise broken.** IDS2, IDS3 and B5.
@@ -21,8 +19,8 @@
 
 **Cause,** by reading. It is new with the fix of L1541. `look` in `crates/site/core/src/service/issue.rs` calls `Overdue::resume` before `admit`, which alone checks `Moves::floor`. `resume` compares the kept IDs only with `pair.sent`, which knows of this node's replies.
 
-**Fix.** In `resume`, withdraw a kept reply unless the master's floor is known and its first serial is at least that. Or empty `Overdue` when `Moves::count` changes.
+**Fix.** `Overdue::resume` asks `Common::last_elsewhere`, as a new order does, for the highest ID that another home or copy may have given the pair. A kept reply at or below that is withdrawn. None is resumed while that is unknown, or the site may have been recovered.
 
-**Elsewhere.** Far keepers (S2212) keep replies in the same way, and `evacuate` with `--back` makes the same two moves. Neither was run. `resume` also passes over the rest of `admit`.
+**Elsewhere.** Far keepers and `evacuate --back` are [W2855](W2855.md).
 
-**Test.** `bugs/cases/w2500_kept_reply_outlives_a_move.py`.
+**Test.** `a_reply_that_waited_for_a_far_recorder_…`, in `crates/lab/sim/tests/scripted/moves/kept.rs`.

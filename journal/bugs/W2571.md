@@ -1,7 +1,5 @@
 # W2571: a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promise.** PXY18. `docs/proxy.md` says to alert on any rise of that counter.
@@ -17,6 +15,6 @@
 
 **Cause.** By reading. The caller's first message makes its session known again, with an empty ring. Until the next round ends, the caller still seals each `open` record under its old key. `Inbound::serve` in `crates/proxy/src/inbound.rs` passes that `UnknownKey` to `Counts::note`.
 
-**Fix.** Count an unknown key in a connection's first record only as a refusal.
+**Fix.** An unknown key in a connection's first record counts only as a refusal.
 
-**Test.** `bugs/cases/w2571_restart_counts_as_bad_records.py`.
+**Test.** `a_restart_of_the_called_proxy_is_not_taken_for_tampering`, in `crates/keybraid/tests/proxy/faults.rs`.

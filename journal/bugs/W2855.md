@@ -1,7 +1,5 @@
 # W2855: W2500's falling ID also comes with far keepers, and with `evacuate --back`
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the core.
 
 **The cause is W2500's.** These scripts check that its fix covers both ways.
@@ -21,6 +19,6 @@
 
 **Cause,** by reading. `Overdue::watch` (`crates/site/core/src/service/overdue.rs`) also keeps a reply that `awaits_far_keeper`, and `resume` gives it out before `admit` checks `Moves::floor`.
 
-**Fix.** As for W2500, in `resume`, and whether or not the recorder is far.
+**Fix.** [W2500](W2500.md)'s.
 
-**Test.** `bugs/cases/w2855_kept_reply_of_far_keepers_outlives_a_move.py`.
+**Test.** `nor_is_one_that_waited_for_far_keepers`, in `crates/lab/sim/tests/scripted/moves/kept.rs`.
