@@ -1,7 +1,5 @@
 # S2821: after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing backlogs.
 
 **Promise:** SVC1, SVC33, B7, on the stated line of 10 Mbit/s.
@@ -18,6 +16,8 @@ With kernel shaping, memory grew in 5 of 5 runs, and the critical pair failed in
 
 **Cause** (read; traffic measured). `look_for_strays` (`core/src/stock/ledger/strays.rs`) names every stray again each 5 s, with both names, whether or not the last round has arrived. `channel/stream.rs` has no window, and bounds messages, not bytes. Strays end only by the slave's reading on, which the flood stops, or after `key_lifetime_s`.
 
-**Fix.** Name each stray once a session, in acknowledged parts. `take_partings` and `advance_withdrawals` repeat likewise.
+**Fix.** Naming is a [chore](../decisions/chores.md). A source remembers which strays it has named to each home, and names each once in a session, in acknowledged parts. It names them again if the home asks, which that does once it hears of a move that it lacked. Partings and visits go in parts too, and a home finishes strays no faster than their holders hear of it.
 
-**Test.** `bugs/cases/s2821_strays_are_named_faster_than_the_line.py`.
+**Cost.** The source keeps about 40 bytes for each stray. A home keeps the name of a stray that has expired for 30 minutes, where it was 30 s, so that a backlog is named again only every 10 minutes. A home on 0.5.0 still forgets after 30 s, so during an upgrade it may leave a backlog's strays to expire. `KnownMoves` now also goes from a destination, which 0.5.0 ignores, so no format changes.
+
+**Tests.** `a_moved_slaves_read_keys_are_named_once_and_finished_as_it_reads_on` in `crates/lab/sim/tests/scripted/backlogs/bystanders.rs`. It replaces the script.

@@ -2,15 +2,21 @@
 //!
 //! A standby gets them in the node's commits. A recorder gets them as they change, so that its sync need not queue behind
 //! this machine's. But a fact that another node could act on is **withheld** until its commit has got [far enough](crate::commit_order).
+//!
+//! No reply rests on the deletion of a finished key's deed. So when there are many, most are **postponed** as a [chore](crate::chores).
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use foldhash::fast::FixedState;
 use serde_bytes::ByteBuf;
 
 use crate::RecordKey;
+use crate::chores::LEAST_PART_BYTES;
 use crate::commit_order::Level;
 use crate::wire::Change;
+
+/// The most deletions of deeds that go at once, beside one for each other change.
+const DELETIONS_PER_PART: usize = 256;
 
 /// Names the changes that had been made when it was drawn.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +52,13 @@ pub(crate) struct Facts {
     unsent: Option<Changes>,
     /// The rest of those that are being [taken](Self::take_changes), in the order of their names.
     leaving: std::vec::IntoIter<(RecordKey, Value)>,
+    /// How many of the unsent changes are deletions that could have been postponed.
+    unsent_deletions: usize,
+    postponed: BTreeSet<RecordKey>,
+    /// The size of the changes since the last step of the chores began.
+    step_bytes: usize,
+    /// The size of the unsent changes that chores wait for.
+    part_bytes: Option<usize>,
     withheld: VecDeque<Withheld>,
     /// What this recorder has been sent once more than it changed. Retries must not fill its line with the same again.
     repeated: Changes,
@@ -67,7 +80,9 @@ impl Facts {
     pub fn change(&mut self, change: impl FnOnce() -> (RecordKey, Option<Vec<u8>>)) {
         let Some(unsent) = &mut self.unsent else { return };
         let (name, value) = change();
+        self.postponed.remove(&name);
         if self.repeated.get(&name) != Some(&value) {
+            self.step_bytes += name.len() + value.as_ref().map_or(0, Vec::len);
             match self.is_repeating {
                 true => self.repeated.insert(name.clone(), value.clone()),
                 false => self.repeated.remove(&name),
@@ -77,6 +92,47 @@ impl Facts {
                 None => _ = unsent.insert(name, value),
             }
         }
+    }
+
+    /// For a fact that a successor could bear to be given. A deletion that stands for an unsent change is never postponed.
+    pub fn delete_in_time(&mut self, name: impl FnOnce() -> RecordKey) {
+        let Some(unsent) = &self.unsent else { return };
+        let name = name();
+        if self.unsent_deletions < DELETIONS_PER_PART || unsent.contains_key(&name) || self.withholds(&name) {
+            self.unsent_deletions += 1;
+            self.change(|| (name, None));
+        } else {
+            self.postponed.insert(name);
+        }
+    }
+
+    pub fn has_postponed(&self) -> bool {
+        !self.postponed.is_empty()
+    }
+
+    /// Call as a step of the chores begins, and the next as it ends.
+    pub fn begin_part(&mut self) {
+        self.step_bytes = 0;
+    }
+
+    pub fn end_part(&mut self) {
+        let is_behind = self.has_postponed();
+        if !self.has_part() {
+            self.unsent_deletions += self.catch_up(DELETIONS_PER_PART);
+        }
+        if is_behind || self.step_bytes >= LEAST_PART_BYTES {
+            *self.part_bytes.get_or_insert(0) += self.step_bytes;
+        }
+    }
+
+    /// Adds up to so many postponed deletions to the unsent changes. Returns how many.
+    fn catch_up(&mut self, most: usize) -> usize {
+        let count = most.min(self.postponed.len());
+        for _ in 0..count {
+            let name = self.postponed.pop_first().expect("it was counted");
+            self.change(|| (name, None));
+        }
+        count
     }
 
     /// No recorder is sent any further change of this fact before the site has got so far with that commit.
@@ -154,6 +210,7 @@ impl Facts {
     pub fn set_recorded(&mut self, is_recorded: bool) {
         (self.unsent, self.leaving, self.repeated) =
             (is_recorded.then(Changes::default), <_>::default(), <_>::default());
+        (self.unsent_deletions, self.postponed, self.part_bytes) = Default::default();
         self.withheld.iter_mut().flat_map(|it| it.names.values_mut()).for_each(|value| *value = None);
         if is_recorded {
             self.lost = self.drawn;
@@ -162,6 +219,21 @@ impl Facts {
 
     pub fn has_changes(&self) -> bool {
         self.leaving.len() > 0 || self.unsent.as_ref().is_some_and(|unsent| !unsent.is_empty())
+    }
+
+    /// Whether the changes should go now, since chores wait for them.
+    pub fn has_part(&self) -> bool {
+        self.part_bytes.is_some()
+    }
+
+    /// Call before all changes are taken. Returns the size of any part among them.
+    pub fn begin_taking(&mut self) -> Option<usize> {
+        // Deeds must go as fast as they are made, however far the recorder is.
+        if self.has_postponed() && !self.has_part() {
+            self.catch_up(self.unsent.iter().flat_map(Changes::values).flatten().count());
+        }
+        self.unsent_deletions = 0;
+        self.part_bytes.take()
     }
 
     pub fn take_changes(&mut self, most_bytes: usize) -> Vec<Change> {

@@ -1,5 +1,7 @@
 //! A run, or a master's next home, serves before it has fetched a backlog.
 
+mod bystanders;
+
 use keybraid_core::wire::{DepositMessage, Message, Packet, ReclaimMessage};
 use keybraid_core::{Micros, SECOND, Served};
 use keybraid_model::{Conditions, Place};

@@ -43,6 +43,7 @@ pub(super) struct Stream {
     waiting_since: Option<Micros>,
     pub next_probe: Micros,
     probe: bool,
+    wants_receipt: bool,
     send_now: bool,
 }
 
@@ -62,6 +63,22 @@ impl Stream {
             self.next_probe = now + PROBE_SPACING;
             self.probe = true;
         }
+    }
+
+    /// How many messages the peer has acknowledged.
+    pub fn acknowledged(&self) -> u64 {
+        self.base
+    }
+
+    /// That count once it has all that have been pushed, and the size of those that have yet to be sent.
+    pub fn unsent(&self) -> (u64, usize) {
+        let unsent = self.unacknowledged.range(self.sent..).filter(|(_, sent_in)| *sent_in == 0);
+        (self.base + self.unacknowledged.len() as u64, unsent.map(|(it, _)| encoding::size(it)).sum())
+    }
+
+    /// Makes the peer acknowledge the next segments at once.
+    pub fn ask_for_receipt(&mut self) {
+        self.wants_receipt = true;
     }
 
     pub fn tick(&mut self, now: Micros) {
@@ -149,7 +166,8 @@ impl Stream {
         }
         self.owing_since = None;
         self.send_now = false;
-        let probe = std::mem::take(&mut self.probe);
+        let is_last = self.sent == self.unacknowledged.len();
+        let probe = std::mem::take(&mut self.probe) | (is_last && std::mem::take(&mut self.wants_receipt));
         let echo = Echo { count: self.segments_seen, age: now - self.last_seen_at };
         Some(Segment { count, received: self.received, probe, beat, position, messages, echo })
     }

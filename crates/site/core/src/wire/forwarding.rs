@@ -21,7 +21,7 @@ pub enum ForwardingMessage {
     Lasts(KeyId, u64),
     /// These keys of the sender's were read under a token, and their slaves have since moved to the receiver.
     Strays(Vec<KeyClaim>),
-    /// How many moves of applications the source knows of.
+    /// How many moves of applications the sender knows of. From a destination, it asks for its `Strays` again.
     KnownMoves(u64),
     /// A recovery node asks for the key of a lost node's deed. Only if it is true may that come over one path.
     Salvage(#[serde(with = "super::deeds::without_rider")] Box<Deed>, bool),

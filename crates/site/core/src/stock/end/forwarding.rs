@@ -88,7 +88,7 @@ impl End {
                 shared.send(Withdrawn(ids));
             }
             (Withdrawn(ids), Some(_)) => {
-                ids.into_iter().for_each(|id| common.ledger.on_withdrawal_stored(env, (shared.id, id)))
+                ids.into_iter().for_each(|id| common.ledger.withdrawals.on_stored(env, (shared.id, id)))
             }
             (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
             (Strays(strays), None) => {
@@ -99,8 +99,9 @@ impl End {
             }
             (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
             (KnownMoves(count), None) => shared.known_moves = count,
+            (KnownMoves(_), Some(_)) => common.ledger.strays.name_again(env, shared.id),
             // These are for the other end.
-            (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | KnownMoves(_) | Unsalvageable(_), Some(_))
+            (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | Unsalvageable(_), Some(_))
             | (HandedOn(..) | Fates(_) | Withdraw(_) | ReadOn(_), Some(_))
             | (Seek(..) | Visited(..) | Salvage(..) | AskFates(..) | Withdrawn(_), None) => {}
         }

@@ -1,7 +1,7 @@
 //! What has become of each [guest](crate::stock::forwarding): its **visit**.
 //!
 //! The home that fetched a key stores that, and repeats it until every holder has stored it too. So it outlasts the
-//! guest, a restart of any of them, and the slave's next move.
+//! guest, a restart of any of them, and the slave's next move. Many visits are told as a [chore](crate::chores).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,11 +10,14 @@ use crate::journal::{self, Pending, Record};
 use crate::stock::deeds::estates::Estates;
 use crate::stock::ledger::{counts_as_read, is_of_a_call};
 use crate::stock::shared::Shared;
-use crate::wire::{Deed, ForwardingMessage, Issued, KeyClaim, StockId, Visit};
-use crate::{History, KeyId, Micros, NodeId, Progress, SECOND};
+use crate::wire::{Deed, ForwardingMessage, Issued, KeyClaim, RunId, StockId, Visit};
+use crate::{History, KeyId, MILLISECOND, Micros, NodeId, Progress, SECOND};
 
 const PROBE_EVERY: Micros = SECOND / 2;
 const RETELL_EVERY: Micros = 2 * SECOND;
+/// Many visits are told again less often: after so long for each, but within that.
+const RETELL_LATER: (Micros, Micros) = (5 * MILLISECOND, 60 * SECOND);
+pub(super) const VISITS_PER_PART: usize = 64;
 /// A holder may have shipped a key just before it heard that it is finished.
 const FINISHED_KEPT: Micros = 10 * SECOND;
 
@@ -30,7 +33,14 @@ struct Entry {
 struct Owed {
     all: BTreeSet<KeyId>,
     unsent: BTreeSet<KeyId>,
-    retell_at: Micros,
+    /// When the last part of a long list was sent, or all were last counted as unsent, and to which run.
+    told: (Micros, Option<RunId>),
+}
+
+impl Owed {
+    fn is_behind(&self) -> bool {
+        self.unsent.len() >= VISITS_PER_PART
+    }
 }
 
 #[derive(Default)]
@@ -144,11 +154,32 @@ impl Visits {
         if !shared.channel.is_open() {
             return;
         }
-        if is_answering && env.now >= owed.retell_at {
+        let rest = (owed.all.len() as Micros * RETELL_LATER.0).clamp(RETELL_EVERY, RETELL_LATER.1);
+        let is_due = !owed.is_behind() && env.now >= owed.told.0 + rest;
+        if is_answering && (is_due || owed.told.1 != shared.channel.peer_run()) {
             owed.unsent.clone_from(&owed.all);
-            owed.retell_at = env.now + RETELL_EVERY;
+            owed.told = (env.now, shared.channel.peer_run());
         }
-        for entry in std::mem::take(&mut owed.unsent).iter().filter_map(|id| self.entries.get(id)) {
+        if !owed.is_behind() && shared.channel.takes_parts(env) {
+            self.send(env, shared);
+        }
+    }
+
+    /// The stocks that have a whole part to be told.
+    pub fn stocks_behind(&self) -> impl Iterator<Item = StockId> {
+        self.owed.iter().filter(|(_, owed)| owed.is_behind()).map(|(stock, _)| *stock)
+    }
+
+    pub fn tell_part(&mut self, env: &Env, shared: &mut Shared) {
+        self.owed.entry(shared.id).or_default().told.0 = env.now;
+        self.send(env, shared);
+        shared.channel.end_part();
+    }
+
+    fn send(&mut self, env: &Env, shared: &mut Shared) {
+        let Some(owed) = self.owed.get_mut(&shared.id) else { return };
+        let part = std::iter::from_fn(|| owed.unsent.pop_first()).take(VISITS_PER_PART);
+        for entry in part.filter_map(|id| self.entries.get(&id)) {
             let stays = env.config.moves.of(&entry.claim.slave).map_or(0, |it| it.earlier.len() as u32);
             shared.send(ForwardingMessage::Visited(entry.claim.clone(), stays, entry.visit.clone()));
         }

@@ -14,7 +14,7 @@ use crate::{AppName, KeyId, Micros, Moves, NodeId, SECOND};
 /// Its keys' sources name them to the new home in their own time, so it is told several times.
 const TOLD_EVERY: Micros = 2 * SECOND;
 const TOLD_FOR: Micros = 30 * SECOND;
-const KEYS_PER_MESSAGE: usize = 512;
+const KEYS_PER_PART: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Partings {
@@ -22,6 +22,8 @@ pub(super) struct Partings {
     known: Moves,
     /// Each with when its slave left.
     to_tell: Vec<(Micros, StockId, ReadOn)>,
+    /// How far the round that is under way has got, and when the next may begin.
+    told_to: Option<usize>,
     tell_at: Micros,
     /// The oldest key that each moved slave has asked for here, with how many earlier stays he had then.
     oldest_asked: BTreeMap<AppName, (usize, KeyId)>,
@@ -50,16 +52,33 @@ impl Partings {
         }
     }
 
-    /// What it is time to tell, in the stocks with the slaves' new homes.
-    pub(super) fn take_partings(&mut self, env: &Env) -> Vec<(StockId, ReadOn)> {
-        let Partings { to_tell, tell_at, .. } = self;
-        to_tell
-            .retain(|(left_at, stock, _)| env.now < left_at + TOLD_FOR && !env.is_retired(stock.destination));
-        if env.now < *tell_at {
-            return Vec::new();
+    /// Begins a round, if one is due.
+    pub(super) fn begin_telling(&mut self, env: &Env) {
+        if self.told_to.is_none() {
+            self.to_tell.retain(|(left_at, stock, _)| {
+                env.now < left_at + TOLD_FOR && !env.is_retired(stock.destination)
+            });
+            self.told_to = (env.now >= self.tell_at && !self.to_tell.is_empty()).then_some(0);
         }
-        *tell_at = env.now + TOLD_EVERY;
-        to_tell.iter().map(|(_, stock, word)| (*stock, word.clone())).collect()
+    }
+
+    pub(super) fn is_telling(&self) -> bool {
+        self.told_to.is_some()
+    }
+
+    /// The round's next part, in the stocks with the slaves' new homes.
+    pub(super) fn take_part(&mut self, now: Micros) -> Vec<(StockId, ReadOn)> {
+        let (mut part, mut keys) = (Vec::new(), 0);
+        while keys < KEYS_PER_PART
+            && let Some(next) = self.told_to
+        {
+            let (_, stock, word) = &self.to_tell[next];
+            keys += word.keys.len();
+            part.push((*stock, word.clone()));
+            self.told_to = Some(next + 1).filter(|next| *next < self.to_tell.len());
+            self.tell_at = now + TOLD_EVERY;
+        }
+        part
     }
 }
 
@@ -78,7 +97,7 @@ impl Ledger {
             else {
                 continue;
             };
-            for keys in keys.chunks(KEYS_PER_MESSAGE).map(Vec::from) {
+            for keys in keys.chunks(KEYS_PER_PART).map(Vec::from) {
                 let word = ReadOn { master: master.clone(), slave: slave.clone(), stays: stays as u32, keys };
                 self.partings.to_tell.push((env.now, StockId { source: env.me(), destination, grade }, word));
             }

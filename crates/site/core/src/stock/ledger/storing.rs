@@ -50,7 +50,7 @@ impl Ledger {
     }
 
     /// Call in each turn, so that no lazy commit has a whole backlog's writes.
-    pub(super) fn commit_in_parts(&mut self, env: &mut Env) {
+    pub fn commit_in_parts(&mut self, env: &mut Env) {
         if self.storage.keys_changed + self.unstored.len() >= KEYS_PER_LAZY_COMMIT {
             self.store_changes(env);
             env.journal.hurry();

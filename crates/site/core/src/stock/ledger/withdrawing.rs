@@ -2,18 +2,94 @@
 //!
 //! That node asks the key's destination or its keepers, which cannot tell when it expires. So each of those first stores
 //! that the key is [withdrawn](Promise::Withdrawn), and the source ends it once their last answers have run out.
+//! Each is told once in a session, as a [chore](crate::chores).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{Accounts, Ledger, Promise};
+use crate::chores::PART_BYTES;
 use crate::env::Env;
 use crate::wire::{Fates, Place, StockId};
 use crate::{KeyId, Micros};
 
-pub(super) struct Withdrawal {
+/// That takes a few milliseconds.
+const RETIRED_AT_ONCE: usize = 8192;
+
+struct Withdrawal {
     /// The copies and pads whose holders have yet to store it.
     untold: Vec<Place>,
-    last_told_at: Micros,
+    ends_at: Micros,
+}
+
+/// What one stock's destination has yet to store.
+#[derive(Default)]
+struct Untold {
+    /// Each copy or pad, with its key.
+    all: BTreeMap<KeyId, Place>,
+    /// Those that this session has yet to send.
+    unsent: VecDeque<KeyId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Withdrawals {
+    keys: BTreeMap<Place, Withdrawal>,
+    untold: BTreeMap<StockId, Untold>,
+    /// The keys whose holders have all stored it, each with when it may end.
+    told: VecDeque<(Micros, Place)>,
+}
+
+impl Withdrawals {
+    fn begin(&mut self, env: &Env, key: Place, mut untold: Vec<Place>) {
+        untold.retain(|(stock, _)| !env.is_retired(stock.destination));
+        for &(stock, untagged) in &untold {
+            let Untold { all, unsent } = self.untold.entry(stock).or_default();
+            all.insert(untagged, key);
+            unsent.push_back(untagged);
+        }
+        let ends_at = env.now + Fates::OFFER_NEEDS;
+        self.told.extend(untold.is_empty().then_some((ends_at, key)));
+        self.keys.insert(key, Withdrawal { untold, ends_at });
+    }
+
+    pub fn stocks_with_unsent(&self) -> impl Iterator<Item = StockId> {
+        self.untold.iter().filter(|(_, untold)| !untold.unsent.is_empty()).map(|(stock, _)| *stock)
+    }
+
+    pub fn take_part(&mut self, stock: StockId) -> Vec<KeyId> {
+        let Some(Untold { unsent, .. }) = self.untold.get_mut(&stock) else { return Vec::new() };
+        unsent.drain(..unsent.len().min(PART_BYTES / size_of::<KeyId>())).collect()
+    }
+
+    /// The stock has a new session.
+    pub fn send_again(&mut self, stock: StockId) {
+        if let Some(Untold { all, unsent }) = self.untold.get_mut(&stock) {
+            *unsent = all.keys().copied().collect();
+        }
+    }
+
+    pub fn on_stored(&mut self, env: &Env, told @ (stock, untagged): Place) {
+        let Some(key) = self.untold.get_mut(&stock).and_then(|it| it.all.remove(&untagged)) else { return };
+        if let Some(it) = self.keys.get_mut(&key).filter(|it| it.untold.contains(&told)) {
+            it.untold.retain(|place| *place != told);
+            it.ends_at = env.now + Fates::OFFER_NEEDS;
+            self.told.extend(it.untold.is_empty().then_some((it.ends_at, key)));
+        }
+    }
+
+    pub(super) fn has_due(&self, now: Micros) -> bool {
+        self.told.front().is_some_and(|(at, _)| now >= *at)
+    }
+
+    /// The next key that no node offers any more.
+    pub(super) fn take_due(&mut self, now: Micros) -> Option<Place> {
+        while let Some((_, key)) = self.told.pop_front_if(|(at, _)| now >= *at) {
+            // It may have been withdrawn anew.
+            if self.keys.get(&key).is_some_and(|it| it.untold.is_empty() && now >= it.ends_at) {
+                return self.keys.remove(&key).map(|_| key);
+            }
+        }
+        None
+    }
 }
 
 impl Accounts {
@@ -37,7 +113,7 @@ impl Ledger {
             return false;
         }
         let untold = if stock.destination == env.me() { self.pads_of(place) } else { vec![place] };
-        self.withdrawals.insert(place, Withdrawal { untold, last_told_at: env.now });
+        self.withdrawals.begin(env, place, untold);
         true
     }
 
@@ -55,32 +131,15 @@ impl Ledger {
                 .is_some_and(|it| !it.is_own && !it.is_pad && it.stored.call().is_none())
     }
 
-    /// Runs about once a second. Ends the keys that no node offers any more, and returns what each stock is to be told.
-    pub fn advance_withdrawals(&mut self, env: &mut Env) -> BTreeMap<StockId, Vec<KeyId>> {
-        let mut untold = BTreeMap::<_, Vec<_>>::new();
-        for (place @ (stock, untagged), mut it) in std::mem::take(&mut self.withdrawals) {
-            if !self.accounts.is_withdrawn(place) {
-                continue;
-            }
-            it.untold.retain(|(stock, _)| !env.is_retired(stock.destination));
-            if it.untold.is_empty() && env.now >= it.last_told_at + Fates::OFFER_NEEDS {
-                self.end(env, stock, untagged);
-            } else {
-                it.untold.iter().for_each(|(stock, id)| untold.entry(*stock).or_default().push(*id));
-                self.withdrawals.insert(place, it);
-            }
+    /// Runs about once a second. A retired node offers nothing. Returns the stocks whose destinations are awaited.
+    pub fn review_withdrawals(&mut self, env: &Env) -> Vec<StockId> {
+        let retired = self.withdrawals.untold.iter().filter(|(stock, _)| env.is_retired(stock.destination));
+        let retired = retired.flat_map(|(stock, untold)| untold.all.keys().map(|id| (*stock, *id)));
+        for place in Vec::from_iter(retired.take(RETIRED_AT_ONCE)) {
+            self.withdrawals.on_stored(env, place);
         }
-        untold
-    }
-
-    pub fn on_withdrawal_stored(&mut self, env: &Env, told: Place) {
-        let wrapped = self.wrapped_under(told).and_then(|id| Some((StockId::holding(id, env.me())?, id)));
-        if let Some(it) =
-            self.withdrawals.get_mut(&wrapped.unwrap_or(told)).filter(|it| it.untold.contains(&told))
-        {
-            it.untold.retain(|place| *place != told);
-            it.last_told_at = env.now;
-        }
+        self.withdrawals.untold.retain(|_, untold| !untold.all.is_empty());
+        self.withdrawals.untold.keys().copied().filter(|stock| !env.is_retired(stock.destination)).collect()
     }
 
     /// At the destination.

@@ -49,7 +49,7 @@ impl Common {
     pub(in crate::stock) fn review_visits(&mut self, env: &mut Env) {
         self.seeker.visits.expire(env, &self.estates);
         // Their guests may have gone with an earlier run, and their sources be lost.
-        self.seeker.visits.read().for_each(|claim| self.ledger.strays.on_stray(env, claim.clone()));
+        self.ledger.strays.take_in(env, self.seeker.visits.read().cloned());
         for (untagged, _) in Vec::from_iter(self.seeker.visits.early.keys().copied()) {
             self.take_early_visits(env, untagged);
         }
