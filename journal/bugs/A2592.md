@@ -1,7 +1,5 @@
 # A2592: after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** GW26: voids go "500 a second and the latest first".
@@ -18,6 +16,8 @@
 
 **Cause (read; the 4.1 s fits).** Only a pair's own queue is in order. `go_through` (`crates/site/gateway/src/chores.rs`) starts 16 duties of 128 IDs together, and all wait at the peer's one fair lock, `Peer::pace`. So each pair sends 2,048 IDs before the next sends any.
 
-**Fix.** Order a peer's voids by age across its pairs, or at least give each pair one duty a turn. Within a pair, voids left by failed exports during an outage also stand ahead of a revocation's (not tried).
+**Fix.** Each pair has one void in each round of the peer's [share](../decisions/gateway-shares.md). A pair's first void names its latest 8 keys, and each next twice as many, up to 128. A revocation's voids replace those that failed exports had left for the same keys.
 
-**Test.** `bugs/cases/a2592_old_keys_are_voided_before_the_latest.py`.
+**Cost.** Four more calls for each revoked pair.
+
+**Test.** `every_pairs_latest_key_is_voided_before_any_pairs_old_ones`, in `crates/site/gateway/src/search/stories.rs`.

@@ -1,7 +1,5 @@
 # P2591: a master's extension of 2,026 to 2,048 bytes gets `peer_unreachable` for ever between two Keybraid networks
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** GW21: extensions may take 2 KiB a key each way. Also B8: the refusal names a false cause.
@@ -18,6 +16,8 @@
 
 **Cause (read; the boundary fits exactly).** In `crates/site/gateway/src/messages.rs`, `to_pass_on` measures the members alone. The receiving gateway's `Keys::extensions` measures them inside `{"extension_optional":…}`, which adds 23 bytes, and answers 400. `Gateway::send` (`export.rs`) turns that into `peer_unreachable`, and also drops the pair's ready keys.
 
-**Fix.** Measure the same text at both ends: leave the wrapper out of the count in `Keys::extensions`. By the same reading, another vendor's `extension` of 2,035 to 2,048 bytes gets 400, against GW20.
+**Fix.** The receiver counts the extensions without the names that they come under. A gateway of release 0.5.0 still counts those, so the sender refuses over 2,025 bytes with a final 400.
 
-**Test.** `bugs/cases/p2591_extension_near_the_limit.py`.
+**Cost.** A master's extensions may take 23 bytes less towards another vendor.
+
+**Test.** `an_extension_that_a_master_may_send_is_one_that_any_keybraid_takes`, in `crates/site/gateway/src/messages.rs`.

@@ -1,7 +1,5 @@
 # P2593: revoking one application stops all other pairs across its gateway for seconds, and again every 9 s while voids are owed
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** B7 and GW1, for pairs that the revocation does not touch.
@@ -18,6 +16,8 @@
 
 **Cause (read; the period fits).** `do_chores` (`crates/site/gateway/src/chores.rs`) starts `evict` for every pair at once. Each queues jobs of 1,024 rows, and the book's one thread puts up to 257 jobs in a commit, with live calls behind them. The master's node then repeats `Task::Evict` with 1,024 IDs for every pair each 8 s (`evict`, `revocations.rs`), and `evict_abroad` reads all those rows again.
 
-**Fix.** Give live jobs priority, and run one small page of chores at a time. Let a repeat only ask whether voids are still owed.
+**Fix.** A machine drops one page of at most 128 rows at a time, for at most half of its time, and pairs take turns: see [shares](../decisions/gateway-shares.md). The master's node asks the gateway about one such page at a time. A peer's stored voids are retried under a share too.
 
-**Test.** `bugs/cases/p2593_revocation_stops_other_pairs.py`.
+**Cost.** A revoked name's rows leave the books more slowly. The voids are no slower, since 500 a second was the limit before.
+
+**Test.** `a_revocation_drops_one_page_of_rows_at_a_time`, in `crates/site/gateway/src/search/bystanders.rs`.

@@ -1,7 +1,5 @@
 # P2596: when about 130 pairs' far node is down, healthy pairs from the same node are refused too
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** B7, B11, GW1. It is S668 at a limit that its fix missed, far below `max_keys_per_s`.
@@ -18,6 +16,10 @@
 
 **Cause (read; the threshold fits).** A master's node has 256 connections to the gateway for all of a peer's pairs, each with one call at a time (`Lines`, `crates/site/gateway/src/lines.rs`). A failing export holds one for `PATIENCE`, 2 s. Past 128 a second, every export queues for longer than its 180 ms. `check_worth_trying` (`ready.rs`) limits each pair alone, to four a second.
 
-**Fix.** Let failing pairs share only half of the connections, as `room_for_ours` does with places. The gateway's own 256 lines to a synchronous peer look the same.
+**Fix.** Pairs whose last export failed get three quarters of the connections to the gateway, and half after 16 failures. They get half of those to a synchronous peer.
 
-**Test.** `bugs/cases/p2596_many_failing_pairs_hold_every_line.py`.
+**The same mistake elsewhere.** The far gateway held a place for 10 s for each resend of a failing pair's keys. Those now get half of the places. And the voids of failed exports took a second each while a far holder was silent, which filled the connections to the peer. At most 32 go at once, and the rest are stored.
+
+**Cost.** While over 64 failing exports a second compete, a pair that has recovered may need several tries.
+
+**Test.** `a_pair_is_served_while_two_hundred_others_fail`, in `crates/site/gateway/src/search/bystanders.rs`.

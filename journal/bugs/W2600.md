@@ -1,7 +1,5 @@
 # W2600: a void of all is answered `voided` while all but the latest 1,024 keys can still be collected
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** GW28 and GW17: a void of all covers the keys that were waiting, and gets 503 or `keybraid_void_goes_on` while it goes on.
@@ -18,6 +16,10 @@
 
 **Cause (read; the window fits).** `accept_void` (`crates/site/gateway/src/voids.rs`) only stores `Duty::EndUpTo`, and `void` ends just the latest 1,024 before `on_void` answers. The rest wait for `do_chores`, which looks once a second and is not woken. That duty is on the gateway's disk alone.
 
-**Fix.** Run `end_up_to` before answering, and give 503 or `keybraid_void_goes_on` if that does not finish in time. Better, send each holder the highest pad in one errand.
+**Fix.** `Gateway::void` ends every key up to the highest pad before it answers. If that takes too long, or a holder is silent, the peer gets 503 or `keybraid_void_goes_on`.
 
-**Test.** `bugs/cases/w2600_void_of_all_is_answered_early.py`.
+**The same mistake elsewhere.** A void of all listed its keys from the gateway's book alone. After a first try had ended them there while the slave's node was silent, the repeat found none and was answered `voided`. Every holder is now asked for the list, and the answer is final only if all have given it.
+
+**Cost.** The answer takes longer by about a tenth of a second for each 1,024 keys. A silent holder adds 0.4 s.
+
+**Test.** `a_void_of_all_is_answered_only_once_the_oldest_key_has_ended` and `a_void_of_all_that_is_repeated_ends_what_a_silent_machine_has_kept`, in `crates/site/gateway/src/search/stories.rs`.

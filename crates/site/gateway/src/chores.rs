@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use uuid::Uuid;
@@ -16,6 +17,8 @@ pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Between two tries of a queue that keeps failing.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 const MOVE_ON_EVERY: Duration = Duration::from_secs(2);
+/// Stored voids leave at a quarter of a Keybraid's usual `max_keys_per_s`.
+const PAUSE_PER_VOIDED_ID: Duration = Duration::from_millis(2);
 
 impl Gateway {
     pub(crate) async fn do_chores(self) {
@@ -55,13 +58,18 @@ impl Gateway {
 
     /// Tries each duty once, and returns how many there were.
     async fn go_through(&self, queue: &Queue) -> Result<usize, Failure> {
-        let (mut after, mut count) = (0, 0);
+        let (mut after, mut count, one_void) = (0, 0, Mutex::new(()));
         loop {
             let own = queue.clone();
             let duties = self.state.book.run(move |table| table.duties(&own, after)).await?;
             let Some((last, _)) = duties.last() else { return Ok(count) };
             (after, count) = (*last, count + duties.len());
             let attempt = async |(place, duty): (i64, Option<Duty>)| {
+                // So that each pair has one void in each round of the peer's share.
+                let _only = match duty {
+                    Some(Duty::Void(_)) => Some(one_void.lock().await),
+                    _ => None,
+                };
                 match duty {
                     Some(duty) if !self.perform(queue, &duty).await? => return Ok(()),
                     Some(_) => {}
@@ -83,27 +91,39 @@ impl Gateway {
     /// Returns whether that has settled it.
     async fn perform(&self, queue: &Queue, duty: &Duty) -> Result<bool, Failure> {
         let peer = || self.state.peers.get(&queue.peer).ok_or(Failure::UNREACHABLE);
-        // A pair with no route has been revoked, which has ended its pads.
-        match (duty, self.host.whereabouts(queue.pair.clone())) {
-            (Duty::End(ids), Some(route)) if route.is_inward => drop(self.end(&route, ids.clone()).await?),
+        match duty {
+            Duty::End(_) | Duty::EndUpTo(_) | Duty::Withdraw(_) => {
+                self.state.endings.run(self.end_again(&queue.pair, duty)).await.map(|()| true)
+            }
+            // Only one of the peer's machines can be told, so its silence must hold up no void.
+            Duty::Acknowledge { callback, outcomes, goes_on } => {
+                let acks = Ack::of_void(&queue.pair, outcomes.clone(), *goes_on);
+                Ok(peer()?.acknowledge(callback, &acks).await.is_ok())
+            }
+            Duty::Void(ids) => {
+                let asking = self.ask_to_void(peer()?, &queue.pair, ids.clone());
+                peer()?
+                    .own_voids
+                    .run_spaced(PAUSE_PER_VOIDED_ID * ids.len() as u32, asking)
+                    .await
+                    .map(|_| false)
+            }
+        }
+    }
+
+    async fn end_again(&self, pair: &Pair, duty: &Duty) -> Result<(), Failure> {
+        match (duty, self.host.whereabouts(pair.clone())) {
+            (Duty::End(ids), Some(route)) if route.is_inward => self.end(&route, ids.clone()).await.map(drop),
             (Duty::End(ids), Some(route)) => {
                 let (ended, cleared) =
                     tokio::join!(self.end(&route, ids.clone()), self.unshelve(&route, ids));
-                ended.and(cleared)?
+                ended.and(cleared)
             }
-            (Duty::EndUpTo(pad), Some(route)) => self.end_up_to(&route, *pad).await?,
-            (Duty::End(_) | Duty::EndUpTo(_), None) => {}
-            // Only one of the peer's machines can be told, so its silence must hold up no void.
-            (Duty::Acknowledge { callback, outcomes, goes_on }, _) => {
-                let acks = Ack::of_void(&queue.pair, outcomes.clone(), *goes_on);
-                return Ok(peer()?.acknowledge(callback, &acks).await.is_ok());
-            }
-            (Duty::Void(ids), _) => {
-                let _turn = peer()?.pace(ids.len()).await;
-                return self.ask_to_void(peer()?, &queue.pair, ids.clone()).await.map(|_| false);
-            }
+            (Duty::EndUpTo(pad), Some(route)) => self.end_up_to(&route, *pad).await,
+            (Duty::Withdraw(ids), Some(route)) => self.withdraw(&route, ids.clone()).await.map(drop),
+            // A pair with no route has been revoked, which has ended its pads.
+            _ => Ok(()),
         }
-        Ok(true)
     }
 
     /// The core would keep an exported key until its pair had spent a minute on newer ones.

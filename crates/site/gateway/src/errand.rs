@@ -161,10 +161,9 @@ impl Gateway {
             Task::Book(Change::Claim { .. }) => is_home && route.is_inward,
             Task::Book(Change::Look(_)) if is_home && route.is_inward => true,
             Task::Book(Change::Merge(ref rows)) => {
-                is_home
-                    && route.is_inward
-                    && route.is_held_here()
-                    && rows.iter().all(|row| row.fate == Fate::Claimed)
+                let tells_claims = is_home && rows.iter().all(|row| row.fate == Fate::Claimed);
+                let withdraws = is_gateway && rows.iter().all(Row::is_withdrawn);
+                route.is_inward && route.is_held_here() && (tells_claims || withdraws)
             }
             // So a former home's book gains nothing once it has been copied.
             Task::Book(_) | Task::Record(_) => is_gateway && route.is_held_here(),

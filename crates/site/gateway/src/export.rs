@@ -18,6 +18,7 @@ use crate::errand::{Report, Task};
 use crate::lines::{Answer, PATIENCE, Post};
 use crate::messages::{Ack, Extension, KEYS_PATH, Keys, Status, VOID_PATH, Void};
 use crate::peer::{Backoff, PERSISTENCE, Peer, is_final};
+use crate::planted::{self, Bug};
 use crate::{Crossing, Failure, Gateway, Kind, Pair, Route, lock};
 
 /// A key that the peer has accepted is sent again if no acknowledgement has come in this time.
@@ -212,12 +213,14 @@ impl Gateway {
             sleep(2 * RESEND_AFTER).await;
         }
         // A key that may repeat may have reached its master by an earlier try, so it is left to expire.
-        if has_failed
-            && may_be_kept
-            && !batch.may_repeat
-            && self.ask_to_void(peer, &route.pair, batch.ids.clone()).await != Ok(true)
-        {
-            _ = self.state.book.owe(route, Duty::Void(batch.ids.clone())).await;
+        if has_failed && may_be_kept && !batch.may_repeat {
+            let is_taken = match peer.lines_for_voids.try_acquire() {
+                Ok(_line) => self.ask_to_void(peer, &route.pair, batch.ids.clone()).await == Ok(true),
+                Err(_) => false,
+            };
+            if !is_taken {
+                _ = self.state.book.owe(route, Duty::Void(batch.ids.clone())).await;
+            }
         }
         batch.ids.iter().for_each(|id| drop(lock(&exports.batches).remove(id)));
     }
@@ -327,8 +330,10 @@ impl Gateway {
         pair: &Pair,
         ids: Vec<Uuid>,
     ) -> Result<bool, Failure> {
-        let (request, mut machine) =
-            (Post::new(VOID_PATH, Void::encode(pair, ids, peer.own_callback())), peer.preferred());
+        // We void only keys that are revoked, or that no master has had. Another vendor may refuse an extension.
+        let withdraws = !peer.settings.machines.is_empty() && !planted::has(Bug::SpareClaimed);
+        let request = Post::new(VOID_PATH, Void::encode(pair, ids, withdraws, peer.own_callback()));
+        let mut machine = peer.preferred();
         let is_answer = |status: StatusCode| status.is_success() || is_final(status);
         let mut outcome = Err(Failure::UNREACHABLE);
         for _ in &peer.settings.urls {

@@ -36,6 +36,8 @@ pub struct Imports {
     freed: Notify,
     /// The last IDs could not be vetted.
     is_in_doubt: AtomicBool,
+    /// The pairs whose last keys could not be brought to their slave's node.
+    pub failing: Mutex<HashSet<Pair>>,
     relieved: Mutex<HashMap<Pair, Instant>>,
 }
 

@@ -33,6 +33,7 @@ mod revocations;
 mod search;
 mod serve;
 pub mod settings;
+mod share;
 #[cfg(test)]
 mod tests;
 mod trail;
@@ -68,6 +69,10 @@ pub struct State {
     shelves: ready::Shelves,
     /// To our own network's machines, and by peer, so that a slow peer holds up no other.
     lines: Mutex<HashMap<(Machine, String), Arc<lines::Lines>>>,
+    /// For dropping revoked names' keys from the book.
+    evictions: share::Share,
+    /// For telling our own machines of peers' voids.
+    endings: share::Share,
     /// There may be chores to do.
     news: tokio::sync::Notify,
 }
@@ -96,7 +101,22 @@ impl State {
         wire: Option<Arc<dyn lines::Wire>>,
     ) -> Self {
         let (copies, registers, imports, exports, labels, shelves, lines, news) = Default::default();
-        Self { peers, book, wire, copies, registers, imports, exports, labels, shelves, lines, news }
+        let (evictions, endings) = Default::default();
+        Self {
+            peers,
+            book,
+            wire,
+            copies,
+            registers,
+            imports,
+            exports,
+            labels,
+            shelves,
+            lines,
+            evictions,
+            endings,
+            news,
+        }
     }
 
     pub async fn change_storage_key(&self, new: &[u8]) -> anyhow::Result<()> {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::lock;
 
-const MAX_CONNECTIONS: usize = 256;
+pub const MAX_CONNECTIONS: usize = 256;
 /// A spare connection is closed once it has had no call for this long.
 const MAX_IDLE: Duration = Duration::from_secs(60);
 /// A longer silence means a dead connection.

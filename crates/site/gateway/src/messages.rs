@@ -28,6 +28,8 @@ pub(crate) const USUAL_LIFETIME_S: u64 = 3600;
 const LIFETIME: &str = "keybraid_key_lifetime_s=";
 /// The standard's `failed to void` does not say whether the key has been collected, or still can be.
 const VOID_GOES_ON: &str = "keybraid_void_goes_on";
+/// A void's extension, between Keybraids alone: no master may use these keys, so no slave's retry may have them either.
+const WITHDRAWS: &str = "keybraid_even_if_collected";
 pub(crate) const UNCONFIRMED: &str = "key_ids is empty, and all_confirmation is not true";
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,7 +64,7 @@ pub struct Void {
     pub ack_callback_url: Option<String>,
     #[serde(default, skip_serializing)]
     pub all_confirmation: bool,
-    #[serde(default, skip_serializing)]
+    #[serde(default, skip_serializing_if = "Extension::is_empty")]
     pub extension: Extension,
 }
 
@@ -129,14 +131,20 @@ pub fn to_pass_on(mut members: Map<String, Value>) -> Result<String, Failure> {
             .and_then(|rest| rest.split_once('_'))
             .is_some_and(|(number, _)| is_number(number))
     });
-    text_of(&members)
+    // A Keybraid of release 0.5.0 counts the name that they come under.
+    check_size(json_of(&members).len(), MAX_EXTENSION_BYTES - r#"{"extension_optional":}"#.len())?;
+    Ok(json_of(&members))
 }
 
-fn text_of(extensions: &impl Serialize) -> Result<String, Failure> {
-    let text = serde_json::to_string(extensions).expect("they are plain data");
-    let rule = format_args!("a key's extensions may take {MAX_EXTENSION_BYTES} bytes across a gateway");
-    require(text.len() <= MAX_EXTENSION_BYTES, rule)?;
-    Ok(if text == "{}" { String::new() } else { text })
+/// An empty object is no text.
+fn json_of(members: &impl Serialize) -> String {
+    Some(serde_json::to_string(members).expect("they are plain data"))
+        .filter(|text| text != "{}")
+        .unwrap_or_default()
+}
+
+fn check_size(bytes: usize, most: usize) -> Result<(), Failure> {
+    require(bytes <= most, format_args!("a key's extensions may take {most} bytes across a gateway"))
 }
 
 /// Read only from a JSON object. Serde would also take its members' values in an array.
@@ -212,7 +220,8 @@ impl Keys {
     pub fn extensions(&self) -> Result<Vec<String>, Failure> {
         let of_key = |Object(key): &Object<Key>| {
             let both = [("extension", &key.extension), ("extension_optional", &self.extension_optional)];
-            text_of(&BTreeMap::from_iter(both.into_iter().filter(|(_, it)| !it.is_empty())))
+            check_size(both.iter().map(|(_, it)| json_of(it).len()).sum(), MAX_EXTENSION_BYTES)?;
+            Ok(json_of(&BTreeMap::from_iter(both.into_iter().filter(|(_, it)| !it.is_empty()))))
         };
         self.keys.iter().map(of_key).collect()
     }
@@ -249,9 +258,19 @@ impl Void {
         Ok(call)
     }
 
-    pub(crate) fn encode(pair: &Pair, key_ids: Vec<Uuid>, ack_callback_url: Option<String>) -> Vec<u8> {
+    pub(crate) fn withdraws(&self) -> bool {
+        self.extension.0.get(WITHDRAWS).is_some_and(|value| value.get() == "true")
+    }
+
+    pub(crate) fn encode(
+        pair: &Pair,
+        key_ids: Vec<Uuid>,
+        withdraws: bool,
+        ack_callback_url: Option<String>,
+    ) -> Vec<u8> {
         let (initiator_sae_id, target_sae_ids) = (pair.master.clone(), vec![pair.slave.clone()]);
-        let (all_confirmation, extension) = Default::default();
+        let mark = withdraws.then(|| (WITHDRAWS.into(), RawValue::TRUE.to_owned()));
+        let (all_confirmation, extension) = (false, Extension(mark.into_iter().collect()));
         let call =
             Self { key_ids, initiator_sae_id, target_sae_ids, ack_callback_url, all_confirmation, extension };
         serde_json::to_vec(&call).expect("a call is plain data")
@@ -310,5 +329,25 @@ impl Ack {
 
     pub(crate) fn ids(&self) -> impl Iterator<Item = Uuid> {
         self.key_id_container.iter().map(|key| key.0.key_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// P2591.
+    #[test]
+    fn an_extension_that_a_master_may_send_is_one_that_any_keybraid_takes() {
+        let text = |bytes: usize| format!(r#"{{"E1_a":"{}"}}"#, "x".repeat(bytes - r#"{"E1_a":""}"#.len()));
+        let is_sent = |bytes| to_pass_on(serde_json::from_str(&text(bytes)).unwrap()).is_ok();
+        let taken = |bytes| {
+            let (pair, keys) =
+                (Pair { master: "a".into(), slave: "b".into() }, vec![(Uuid::nil(), Secret::zeroed(32))]);
+            let body = Keys::encode(&pair, keys, Extension::parse(&text(bytes)).unwrap(), None);
+            Keys::parse(&body).unwrap().extensions().ok().map(|texts| texts[0].len())
+        };
+        assert_eq!([2025, 2026].map(is_sent), [true, false]);
+        assert_eq!([2025, 2048, 2049].map(taken), [Some(MAX_EXTENSION_BYTES), Some(2071), None]);
     }
 }

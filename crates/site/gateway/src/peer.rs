@@ -15,12 +15,13 @@ use keybraid_tls::{
 };
 use keybraid_types::Refusal;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
-use crate::lines::{Answer, Lines, Post, Wire};
+use crate::lines::{self, Answer, Lines, Post, Wire};
 use crate::messages::{ACK_PATH, Ack};
 use crate::serve::Problem;
 use crate::settings::{PeerSettings, one_spelling};
+use crate::share::Share;
 use crate::{Failure, lock};
 
 /// In each direction.
@@ -32,8 +33,6 @@ const MAX_BODY_BYTES: usize = 256 << 10;
 const MAX_REPLY_BYTES: usize = 512 << 10;
 /// How long a key, a void or an acknowledgement is tried for.
 pub const PERSISTENCE: Duration = Duration::from_secs(10);
-/// Stored voids leave at a quarter of a Keybraid's usual `max_keys_per_s`, so that they starve no pair.
-const PAUSE_PER_VOIDED_ID: Duration = Duration::from_millis(2);
 
 pub struct Peer {
     pub settings: PeerSettings,
@@ -46,13 +45,20 @@ pub struct Peer {
     pub is_failing: AtomicBool,
     inward: Arc<Semaphore>,
     outward: Arc<Semaphore>,
+    /// A batch holds a connection to a synchronous peer until it is answered.
+    lines_for_failing: Arc<Semaphore>,
+    /// For voiding a failed batch at once. While a holder abroad is silent, each such call takes over a second.
+    pub lines_for_voids: Semaphore,
     /// When all that it has asked for would have been within its rate.
     paid_until: Mutex<Instant>,
+    /// Likewise, for its keys alone, at half of its rate. No void can take that half from them.
+    half_paid_until: Mutex<Instant>,
     /// Likewise, for the voids that it has repeated.
     repeats_paid_until: Mutex<Instant>,
     /// The hashes of those that it has paid for once.
     voids: Mutex<HashSet<u64>>,
-    next_void: tokio::sync::Mutex<Instant>,
+    /// For the voids that we owe it.
+    pub own_voids: Share,
 }
 
 fn tls(
@@ -92,10 +98,13 @@ impl Peer {
             is_failing: false.into(),
             inward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),
             outward: Arc::new(Semaphore::new(MAX_KEYS_IN_FLIGHT)),
+            lines_for_failing: Arc::new(Semaphore::new(lines::MAX_CONNECTIONS / 2)),
+            lines_for_voids: Semaphore::new(lines::MAX_CONNECTIONS / 8),
             paid_until: Mutex::new(Instant::now()),
+            half_paid_until: Mutex::new(Instant::now()),
             repeats_paid_until: Mutex::new(Instant::now()),
             voids: Mutex::default(),
-            next_void: Instant::now().into(),
+            own_voids: Share::default(),
             settings,
         })
     }
@@ -125,21 +134,31 @@ impl Peer {
         is_named && !self.has_lapsed(holder)
     }
 
-    /// Room for a call of its own about this many keys. It may be a second ahead of its rate.
-    pub fn admit(&self, keys: usize) -> Result<OwnedSemaphorePermit, Failure> {
-        self.admit_on(&self.paid_until, keys)
+    /// Room for a call of its own about this many keys. It may be a second ahead of its rate. A pair that is failing
+    /// gets neither the last half of the places nor the half of the rate that is kept for keys.
+    pub fn admit(&self, keys: usize, is_failing: bool) -> Result<OwnedSemaphorePermit, Failure> {
+        if is_failing {
+            return match self.inward.available_permits() < MAX_KEYS_IN_FLIGHT / 2 {
+                true => Err(Failure::UNREACHABLE),
+                false => self.admit_on(&self.paid_until, keys),
+            };
+        }
+        self.admit_on(&self.paid_until, keys).or_else(|_| self.admit_on(&self.half_paid_until, keys))
     }
 
     fn admit_on(&self, paid_until: &Mutex<Instant>, keys: usize) -> Result<OwnedSemaphorePermit, Failure> {
-        if *lock(paid_until) > Instant::now() + Duration::from_secs(1) {
+        if is_spent(paid_until) {
             return Err(Failure::Refused(Refusal::RateLimit));
         }
         self.inward.clone().try_acquire_many_owned(keys as u32).or(Err(Failure::OVERLOADED))
     }
 
     /// Only for a call that was taken, or one pair's refusals would spend the rate of all.
-    pub fn charge(&self, keys: usize) {
+    pub fn charge(&self, keys: usize, is_failing: bool) {
         self.charge_to(&self.paid_until, keys);
+        if !is_failing && !is_spent(&self.half_paid_until) {
+            self.charge_to(&self.half_paid_until, 2 * keys);
+        }
     }
 
     fn charge_to(&self, paid_until: &Mutex<Instant>, keys: usize) {
@@ -162,20 +181,15 @@ impl Peer {
         Ok(room)
     }
 
-    /// Places for keys of ours. Half of them are kept for the pairs that are not failing.
-    pub fn room_for_ours(&self, keys: usize, is_failing: bool) -> Result<OwnedSemaphorePermit, Failure> {
+    /// Places for keys of ours. Half of them, and of the connections, are kept for the pairs that are not failing.
+    pub fn room_for_ours(&self, keys: usize, is_failing: bool) -> Result<impl Sized + use<>, Failure> {
         if is_failing && self.outward.available_permits() < MAX_KEYS_IN_FLIGHT / 2 {
             return Err(Failure::UNREACHABLE);
         }
-        self.outward.clone().try_acquire_many_owned(keys as u32).or(Err(Failure::OVERLOADED))
-    }
-
-    /// A stored void's turn.
-    pub async fn pace(&self, ids: usize) -> impl Sized {
-        let mut next = self.next_void.lock().await;
-        sleep_until(*next).await;
-        *next = Instant::now() + PAUSE_PER_VOIDED_ID * ids as u32;
-        next
+        let line = (is_failing && self.settings.synchronous)
+            .then(|| self.lines_for_failing.clone().try_acquire_owned());
+        let line = line.transpose().or(Err(Failure::UNREACHABLE))?;
+        Ok((line, self.outward.clone().try_acquire_many_owned(keys as u32).or(Err(Failure::OVERLOADED))?))
     }
 
     /// Which of its machines has this callback address, and what follows that machine's URL in it.
@@ -249,6 +263,10 @@ impl Peer {
         }
         outcome.ok()
     }
+}
+
+fn is_spent(paid_until: &Mutex<Instant>) -> bool {
+    *lock(paid_until) > Instant::now() + Duration::from_secs(1)
 }
 
 /// Only these say that the peer has kept nothing of a call.

@@ -32,6 +32,10 @@ pub enum Bug {
     TrustUncompared,
     /// W786: let a token have other keys once its first are finished.
     ForgetToken,
+    /// A2449: leave a revoked name's key for its slave's retry abroad.
+    SpareClaimed,
+    /// W2600: answer a void of all once the latest keys have ended.
+    AnswerEarly,
 }
 
 #[cfg(test)]

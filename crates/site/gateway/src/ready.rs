@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use uuid::Uuid;
 
 use crate::errand::{Report, Task};
-use crate::lines::PATIENCE;
+use crate::lines::{MAX_CONNECTIONS, PATIENCE};
 use crate::messages::USUAL_LIFETIME_S;
 use crate::{Company, Failure, Gateway, Pair, Route, Token, lock};
 
@@ -58,6 +58,8 @@ pub struct Mark {
 
 pub struct Shelves {
     pairs: Mutex<HashMap<Pair, SharedShelf>>,
+    /// By peer, the exports under way whose pairs' last had failed. Each may hold a connection for [`PATIENCE`].
+    failing: Mutex<HashMap<String, usize>>,
     started: Instant,
 }
 
@@ -92,7 +94,7 @@ type Kind = (u64, usize, usize, [u8; 32]);
 
 impl Default for Shelves {
     fn default() -> Self {
-        Self { pairs: Mutex::default(), started: Instant::now() }
+        Self { pairs: Mutex::default(), failing: Mutex::default(), started: Instant::now() }
     }
 }
 
@@ -177,11 +179,18 @@ impl Shelf {
 
 impl Gateway {
     /// Before any key is taken for the call.
-    pub fn check_worth_trying(&self, pair: &Pair) -> Result<(), Failure> {
-        let (now, shelf) = (Instant::now(), self.state.shelves.of(pair));
+    pub fn check_worth_trying(&self, route: &Route) -> Result<(), Failure> {
+        let (now, shelf) = (Instant::now(), self.state.shelves.of(&route.pair));
+        let failing = lock(&self.state.shelves.failing).get(&route.peer).copied().unwrap_or(0);
         let mut shelf = lock(&shelf.0);
         let is_resting = shelf.failures >= FAILURES_BEFORE_PROBING && Some(now) < shelf.probe_at;
-        if is_resting || shelf.in_flight >= MAX_WAITING_CALLS {
+        // A pair that has only begun to fail is likelier to be served, so the others cannot crowd it out.
+        let is_crowded_out = match shelf.failures {
+            0 => false,
+            1..FAILURES_BEFORE_PROBING => failing >= MAX_CONNECTIONS * 3 / 4,
+            FAILURES_BEFORE_PROBING.. => failing >= MAX_CONNECTIONS / 2,
+        };
+        if is_resting || is_crowded_out || shelf.in_flight >= MAX_WAITING_CALLS {
             return Err(Failure::UNREACHABLE);
         }
         shelf.probe_at = Some(now + PROBE_EVERY);
@@ -273,8 +282,12 @@ impl Gateway {
         );
         let ((caller, own), own_lifetime_s) = (oneshot::channel(), route.key_lifetime_s);
         lock(&shelf.0).in_flight += 1;
+        let (state, peer, failing) =
+            (self.state.clone(), route.peer.clone(), usize::from(lock(&shelf.0).failures > 0));
+        *lock(&state.shelves.failing).entry(peer.clone()).or_default() += failing;
         tokio::spawn(async move {
             let report = asking.await;
+            *lock(&state.shelves.failing).entry(peer).or_default() -= failing;
             let (_on_shelf, taken) = oneshot::channel();
             // Under one lock, so that no void comes between the check and the shelf.
             let lifetime_s = {

@@ -2,17 +2,32 @@
 //! lost disk undoes a revocation.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 use uuid::Uuid;
 
-use crate::book::Tenant;
-use crate::chores::{LONGEST_PAUSE, LOOK_EVERY};
+use crate::book::{IDS_IN_A_VOID, Tenant};
+use crate::chores::LONGEST_PAUSE;
 use crate::errand::{Report, Task};
 use crate::holders::LEAST_KEEP_S;
 use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Machine, Pair};
+
+/// A pair's latest keys are the likeliest to be waiting, so every pair has a few voided before any has many.
+const FIRST_PAGE: usize = 8;
+/// About as long as a peer takes over one void.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+
+enum Page {
+    Empty,
+    Dropped,
+    /// It stays in this book, since the peer has yet to acknowledge it.
+    Owed,
+}
 
 impl Gateway {
     /// The peers that have yet to acknowledge a void, be it stored or due for a revoked name's key.
@@ -29,32 +44,39 @@ impl Gateway {
 
     /// Ends once the book has no key of this one's.
     pub(crate) async fn evict(self, tenant: Tenant) -> Result<(), Failure> {
-        let (book, is_gateway) = (&self.state.book, self.state.peers.contains_key(&tenant.peer));
         if planted::has(Bug::ForgetRevocation) || planted::has(Bug::IgnoreCounts) {
             return Ok(());
         }
+        let (mut count, mut pause) = (FIRST_PAGE, FIRST_PAUSE);
         loop {
-            let own = tenant.clone();
-            let ids = book.run(move |table| table.keys_of(&own)).await?;
-            if ids.is_empty() {
-                return Ok(());
-            }
-            if is_gateway {
-                self.void_abroad(tenant.clone(), ids).await?;
-                continue;
-            }
-            let mut pause = LOOK_EVERY;
-            while !self.are_void_abroad(&tenant, &ids).await {
-                sleep(pause).await;
-                pause = LONGEST_PAUSE.min(2 * pause);
-                let own = tenant.clone();
-                if book.run(move |table| table.keys_of(&own)).await?.is_empty() {
-                    return Ok(());
+            match self.state.evictions.run(self.evict_page(&tenant, count)).await? {
+                Page::Empty => return Ok(()),
+                Page::Dropped => pause = FIRST_PAUSE,
+                Page::Owed => {
+                    sleep(pause).await;
+                    pause = LONGEST_PAUSE.min(2 * pause);
                 }
             }
-            let own = tenant.clone();
-            book.run(move |table| table.evict(&own, &ids, 0)).await?;
+            count = IDS_IN_A_VOID.min(2 * count);
         }
+    }
+
+    /// Of its latest `count` keys.
+    async fn evict_page(&self, tenant: &Tenant, count: usize) -> Result<Page, Failure> {
+        let (book, own) = (&self.state.book, tenant.clone());
+        let ids = book.run(move |table| table.keys_of(&own, count)).await?;
+        if ids.is_empty() {
+            return Ok(Page::Empty);
+        }
+        let own = tenant.clone();
+        if self.state.peers.contains_key(&tenant.peer) {
+            self.void_abroad(own, ids).await?;
+        } else if self.are_void_abroad(tenant, &ids).await {
+            book.run(move |table| table.evict(&own, &ids, 0)).await?;
+        } else {
+            return Ok(Page::Owed);
+        }
+        Ok(Page::Dropped)
     }
 
     /// It has a gateway see to that.
@@ -63,7 +85,13 @@ impl Gateway {
         let task = Task::Evict { peer: peer.clone(), revoked: *revoked, ids: ids.to_vec() };
         let ask = |machine: Machine| self.ask_first_running(vec![machine], (pair, peer), task.clone());
         let others = self.host.haunts(pair).into_iter().filter(|machine| !machine.is_this_one);
-        join_all(Vec::from_iter(others.map(ask))).await.into_iter().flatten().any(|report| !report.is_owed)
+        let mut answers = FuturesUnordered::from_iter(others.map(ask));
+        while let Some(answer) = answers.next().await {
+            if answer.is_ok_and(|report| !report.is_owed) {
+                return true;
+            }
+        }
+        false
     }
 
     pub(crate) async fn serve_eviction(

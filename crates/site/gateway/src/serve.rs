@@ -20,7 +20,7 @@ use crate::messages::{
 };
 use crate::peer::{Backoff, PERSISTENCE, Peer};
 use crate::planted::{self, Bug};
-use crate::{Failure, Gateway, Pair, Route};
+use crate::{Failure, Gateway, Pair, Route, lock};
 
 /// A call that takes longer gets 503, and goes on. Another Keybraid waits a little longer than this.
 const DEADLINE: Duration = Duration::from_millis(1800);
@@ -164,11 +164,12 @@ impl Gateway {
             let cause = format!("{name:?} is not supported");
             return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, UNSUPPORTED_EXTENSION, cause));
         }
-        let (extensions, room) = (call.extensions()?, peer.admit(call.keys.len())?);
+        let is_failing = lock(&self.state.imports.failing).contains(&route.pair);
+        let (extensions, room) = (call.extensions()?, peer.admit(call.keys.len(), is_failing)?);
         let offer =
             |(Object(key), extension): (Object<Key>, _)| Offer { id: key.key_id, key: key.value, extension };
         let intake = self.take_in(&route, call.keys.into_iter().zip(extensions).map(offer).collect()).await?;
-        peer.charge(intake.rows.len());
+        peer.charge(intake.rows.len(), is_failing);
         let Some(callback) = call.ack_callback_url else {
             return Ok(json(StatusCode::OK, &self.try_relay(&route, &intake).await?));
         };
@@ -187,7 +188,12 @@ impl Gateway {
     }
 
     async fn try_relay(&self, route: &Route, intake: &Intake) -> Result<Vec<Ack>, Failure> {
-        let acks = Ack::group(&route.pair, self.relay(route, intake).await?);
+        let (outcomes, failing) = (self.relay(route, intake).await, &self.state.imports.failing);
+        match outcomes {
+            Ok(_) => lock(failing).remove(&route.pair),
+            Err(_) => lock(failing).insert(route.pair.clone()),
+        };
+        let acks = Ack::group(&route.pair, outcomes?);
         Ok(acks.into_iter().map(|ack| ack.stating(route.key_lifetime_s)).collect())
     }
 
@@ -202,7 +208,7 @@ impl Gateway {
             },
         };
         let _room = admit_void(peer, &call)?;
-        let void = self.accept_void(&route, call.key_ids).await?;
+        let void = self.accept_void(&route, call.withdraws(), call.key_ids).await?;
         let Some(callback) = call.ack_callback_url else {
             return Ok(json(StatusCode::OK, &Ack::group(&route.pair, self.void(&route, &void).await?)));
         };

@@ -2,38 +2,65 @@
 //! repeated until every holder has heard it, and never touches a later key.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
+use tokio::time::timeout;
 use uuid::Uuid;
 
-use crate::book::{Change, Duty, Fate, Row};
+use crate::book::{Change, Duty, Fate, IDS_IN_A_VOID, Row};
 use crate::errand::Task;
 use crate::messages::{MAX_IDS, Status};
+use crate::planted::{self, Bug};
 use crate::{Crossing, Failure, Gateway, Kind, Machine, Route};
+
+/// How long a void of all waits for every holder to list its keys.
+const LISTING_WAIT: Duration = Duration::from_millis(400);
 
 /// A void that has been stored.
 pub struct Accepted {
     /// Those that the peer will hear about.
     pub ids: Vec<Uuid>,
-    is_of_all: bool,
+    of_all: Option<Extent>,
+    /// It ends claimed keys too.
+    withdraws: bool,
+}
+
+/// Which keys a void of all covers.
+struct Extent {
+    highest_pad: Option<Uuid>,
+    /// Otherwise a holder may still have a key with a higher pad, which an earlier void has ended only at the others.
+    has_heard_all: bool,
 }
 
 impl Gateway {
     /// With no IDs it is of all the pair's keys, and reports on the latest [`MAX_IDS`].
-    pub(crate) async fn accept_void(&self, route: &Route, mut ids: Vec<Uuid>) -> Result<Accepted, Failure> {
-        let is_of_all = ids.is_empty();
-        if is_of_all {
-            let latest = self.latest_keys(route).await?;
-            if let Some(highest) = latest.first().and_then(|row| row.pad) {
+    pub(crate) async fn accept_void(
+        &self,
+        route: &Route,
+        withdraws: bool,
+        mut ids: Vec<Uuid>,
+    ) -> Result<Accepted, Failure> {
+        let (mut of_all, withdraws) = (None, withdraws && route.is_inward);
+        if ids.is_empty() {
+            let listing = timeout(LISTING_WAIT, self.ask_all(route, Change::Unvoided { up_to: Uuid::max() }));
+            let (known, listed) = tokio::join!(self.latest_keys(route), listing);
+            let has_heard_all = listed.as_ref().is_ok_and(|(_, silent)| silent.is_empty());
+            let latest = latest([known?, listed.unwrap_or_default().0].concat());
+            let highest_pad = latest.first().and_then(|row| row.pad);
+            if let Some(highest) = highest_pad {
                 self.state.book.owe(route, Duty::EndUpTo(highest)).await?;
             }
             ids.extend(latest.iter().map(|row| row.id));
+            of_all = Some(Extent { highest_pad, has_heard_all });
         }
         if !ids.is_empty() {
-            self.state.book.owe(route, Duty::End(ids.clone())).await?;
+            let duties =
+                [Duty::End(ids.clone())].into_iter().chain(withdraws.then(|| Duty::Withdraw(ids.clone())));
+            try_join_all(duties.map(|duty| self.state.book.owe(route, duty))).await?;
         }
-        Ok(Accepted { ids, is_of_all })
+        Ok(Accepted { ids, of_all, withdraws })
     }
 
     /// Every key is in the book of one of the gateway's machines, and a relayed one in one of the slave's too.
@@ -50,14 +77,17 @@ impl Gateway {
 
     pub(crate) async fn void(&self, route: &Route, void: &Accepted) -> Result<Vec<(Uuid, Status)>, Failure> {
         let outcomes = if route.is_inward {
-            let rows = self.end(route, void.ids.clone()).await?;
+            let rows = match void.withdraws {
+                true => self.withdraw(route, void.ids.clone()).await?,
+                false => self.end(route, void.ids.clone()).await?,
+            };
             rows.into_iter().map(|(id, rows)| (id, verdict(&rows))).collect()
         } else {
             // First, so that no retry can send them again.
             let change = Change::Void { ids: void.ids.clone(), keep_s: route.keep_s() };
             self.state.book.apply(route, change.clone(), false).await?;
             drop(self.ask_holders(route, change));
-            let named = if void.is_of_all { &[][..] } else { &void.ids };
+            let named = if void.of_all.is_some() { &[][..] } else { &void.ids };
             let outcomes = self.state.exports.void(&route.pair, named.to_vec());
             self.unshelve(route, named).await.map(|()| outcomes)?
         };
@@ -67,7 +97,30 @@ impl Gateway {
         if !crossings.is_empty() {
             self.record(route, crossings).await?;
         }
+        if let Some(extent) =
+            void.of_all.as_ref().filter(|_| route.is_inward && !planted::has(Bug::AnswerEarly))
+        {
+            if let Some(highest) = extent.highest_pad {
+                self.end_up_to(route, highest).await?;
+            }
+            extent.has_heard_all.then_some(()).ok_or(Failure::UNSURE)?;
+        }
         Ok(outcomes)
+    }
+
+    /// Like [`end`](Self::end), and then drops the claimed ones too.
+    pub(crate) async fn withdraw(
+        &self,
+        route: &Route,
+        ids: Vec<Uuid>,
+    ) -> Result<BTreeMap<Uuid, Vec<Row>>, Failure> {
+        let (rows, has_heard_all) = self.end_where_heard(route, ids).await?;
+        let claimed = rows.values().filter_map(|rows| rows.iter().find(|row| row.fate == Fate::Claimed));
+        let withdrawn = Vec::from_iter(claimed.map(|row| Row { entry: None, ..row.clone() }));
+        let tell = |some: &[Row]| self.ask_all(route, Change::Merge(some.to_vec()));
+        let answers = join_all(Vec::from_iter(withdrawn.chunks(IDS_IN_A_VOID).map(tell))).await;
+        let have_all_heard = answers.iter().all(|(_, silent)| silent.is_empty());
+        (has_heard_all && have_all_heard).then_some(rows).ok_or(Failure::UNSURE)
     }
 
     /// With no IDs it takes all of the pair's ready keys, as it does at a machine that will not take only some.
@@ -88,6 +141,16 @@ impl Gateway {
         route: &Route,
         ids: Vec<Uuid>,
     ) -> Result<BTreeMap<Uuid, Vec<Row>>, Failure> {
+        let (rows, has_heard_all) = self.end_where_heard(route, ids).await?;
+        has_heard_all.then_some(rows).ok_or(Failure::UNSURE)
+    }
+
+    /// The same, with the rows of those that have answered, and whether all have.
+    async fn end_where_heard(
+        &self,
+        route: &Route,
+        ids: Vec<Uuid>,
+    ) -> Result<(BTreeMap<Uuid, Vec<Row>>, bool), Failure> {
         let (all, silent) = self.ask_all(route, Change::Void { ids, keep_s: route.keep_s() }).await;
         let mut rows = BTreeMap::<Uuid, Vec<Row>>::new();
         all.into_iter().for_each(|row| rows.entry(row.id).or_default().push(row));
@@ -105,7 +168,7 @@ impl Gateway {
             drop(self.ask_each(&route.former, route, &task));
             self.ask_node(route, &route.gateway, task).await?;
         }
-        silent.is_empty().then_some(rows).ok_or(Failure::UNSURE)
+        Ok((rows, silent.is_empty()))
     }
 
     pub(crate) async fn end_up_to(&self, route: &Route, mut up_to: Uuid) -> Result<(), Failure> {
@@ -119,7 +182,7 @@ impl Gateway {
             };
             let ids = Vec::from_iter(rows.iter().map(|row| row.id));
             self.state.book.owe(route, Duty::End(ids.clone())).await?;
-            _ = self.end(route, ids).await;
+            outcome = outcome.and(self.end(route, ids).await.map(drop));
             up_to = Uuid::from_u128(lower);
         }
     }

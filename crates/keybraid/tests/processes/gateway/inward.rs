@@ -220,6 +220,9 @@ async fn a_peer_is_held_to_its_rate() {
     )
     .await;
     let key = random_key(32);
+    assert_eq!(peer.post(VOID, &voiding(&key)).await.status, 503);
+    // No void takes the half of the rate that is kept for keys.
+    assert_eq!(peer.outcome(KEYS, &sending(&[32; 100].map(random_key))).await, "relayed");
     for (path, call) in [(KEYS, sending([&key])), (VOID, voiding(&key))] {
         let reply = peer.post(path, &call).await;
         assert!(

@@ -136,6 +136,10 @@ impl Chapter<'_> {
                 .keep(Stored { fate, pad, entry, was_copied: true, ..self.barred(id) }, keep_s)
                 .map(drop);
         };
+        if theirs.is_withdrawn() {
+            let pad = row.pad.or(theirs.pad);
+            return self.keep(Stored { fate, pad, entry: None, was_copied: true, ..row }, 0).map(drop);
+        }
         if let (Fate::Claimed, Some(entry), None) = (fate, &theirs.entry, &row.entry)
             && row.fate != Fate::Claimed
         {

@@ -26,6 +26,8 @@ pub enum Duty {
     End(Vec<Uuid>),
     /// Likewise, all those with pads up to this one.
     EndUpTo(Uuid),
+    /// Likewise, the claimed ones among these. It stands beside an `End`, since release 0.5.0 would drop it.
+    Withdraw(Vec<Uuid>),
     /// The peer must void these keys. An acknowledgement of the first settles those that it names.
     Void(Vec<Uuid>),
     /// The peer must hear how its void has ended, or that it goes on.
@@ -49,12 +51,15 @@ impl Table<'_> {
     /// It lapses after `keep_s`, by when its keys have expired. Returns its place.
     pub fn owe(&self, pair: &Pair, peer: &str, duty: &Duty, keep_s: u32) -> Result<i64> {
         let calls_peer = matches!(duty, Duty::Void(_) | Duty::Acknowledge { .. });
-        let id =
-            if let Duty::Void(ids) | Duty::End(ids) = duty { ids.first().map(Uuid::as_bytes) } else { None };
+        let id = if let Duty::Void(ids) | Duty::End(ids) | Duty::Withdraw(ids) = duty {
+            ids.first().map(Uuid::as_bytes)
+        } else {
+            None
+        };
         let (values, until) =
             ([queue(pair, peer, calls_peer), text(duty)], self.now.saturating_add(keep_s.into()));
         // A peer repeats its void for as long as a holder is silent.
-        if let Duty::End(_) = duty {
+        if let Duty::End(_) | Duty::Withdraw(_) = duty {
             self.execute(
                 "DELETE FROM duties INDEXED BY duties_by_id WHERE id = ? AND queue = ? AND duty = ? AND until <= ?",
                 (id, &values[0], &values[1], until),

@@ -11,7 +11,7 @@ use crate::host::{Pair, Revoked};
 use crate::messages::MAX_IDS;
 
 /// Some peers take no more.
-const IDS_IN_A_VOID: usize = 128;
+pub const IDS_IN_A_VOID: usize = 128;
 
 /// The holders of a pair's two names between two revocations, of whose keys the book has some.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -70,13 +70,13 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// The IDs of its latest keys. One that has none is forgotten.
-    pub fn keys_of(&self, Tenant { pair, revoked, .. }: &Tenant) -> Result<Vec<Uuid>> {
+    /// The IDs of its latest `count` keys. One that has none is forgotten.
+    pub fn keys_of(&self, Tenant { pair, revoked, .. }: &Tenant, count: usize) -> Result<Vec<Uuid>> {
         let values = (&pair.master, &pair.slave, revoked[0], revoked[1]);
         let rows = self.select(
             &format!(
                 "CROSS JOIN notes ON place = keys.rowid WHERE master = ? AND slave = ? AND hidden NOT NULL
-                 AND master_revoked = ? AND slave_revoked = ? ORDER BY pad DESC LIMIT {MAX_IDS}"
+                 AND master_revoked = ? AND slave_revoked = ? ORDER BY pad DESC LIMIT {count}"
             ),
             values,
             |row| row.pair == *pair && row.entry.is_some(),
@@ -116,7 +116,10 @@ impl Table<'_> {
         let Tenant { pair, peer, .. } = tenant;
         for some in self.evict(tenant, ids, keep_s)?.chunks(IDS_IN_A_VOID) {
             let longest = some.iter().map(|(_, keep_s)| *keep_s).fold(keep_s, u32::max);
-            self.owe(pair, peer, &Duty::Void(some.iter().map(|(id, _)| *id).collect()), longest)?;
+            let ids = Vec::from_iter(some.iter().map(|(id, _)| *id));
+            // Failed exports may have left a void for each, and those would all stand ahead.
+            self.settle_voids(pair, peer, &ids)?;
+            self.owe(pair, peer, &Duty::Void(ids), longest)?;
         }
         Ok(!self.duties(&Queue { pair: pair.clone(), peer: peer.clone(), calls_peer: true }, 0)?.is_empty())
     }

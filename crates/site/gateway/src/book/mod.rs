@@ -24,7 +24,7 @@ use tokio::sync::{Notify, SetOnce, oneshot};
 use crate::host::{Failure, Route};
 use changes::Chapter;
 pub use duties::{Duty, Queue};
-pub use endings::Tenant;
+pub use endings::{IDS_IN_A_VOID, Tenant};
 pub use ids::{Findings, IDS_IN_A_PAGE, Listing, Owner};
 pub use rows::{Change, Entry, Fate, Print, ROWS_IN_A_PAGE, Row};
 use seal::Seal;

@@ -49,7 +49,7 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Held,
-    /// A reply to the slave has been made with it, so only its pad can end it.
+    /// A reply to the slave has been made with it, so only its pad or a revocation can end it.
     Claimed,
     Voided,
     /// Voided before this book had it, or another pair's.
@@ -113,7 +113,8 @@ pub enum Change {
     Page {
         before: i64,
     },
-    /// Takes in another book's rows, and is answered with none. A claim outranks a void that knew nothing of it.
+    /// Takes in another book's rows, and is answered with none. A claim outranks a void that knew nothing of it, and a
+    /// [withdrawn](Row::is_withdrawn) row outranks both.
     Merge(Vec<Row>),
 }
 
@@ -134,6 +135,11 @@ impl Change {
 }
 
 impl Row {
+    /// A revocation has ended the key after its slave was sent it, so not even a retry may have it.
+    pub fn is_withdrawn(&self) -> bool {
+        self.fate == Fate::Claimed && self.entry.is_none()
+    }
+
     pub fn drop_print(&mut self) {
         self.entry.iter_mut().for_each(|entry| entry.print = None);
     }

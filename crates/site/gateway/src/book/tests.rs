@@ -117,7 +117,7 @@ fn a_revocation_owes_a_void_for_each_of_the_earlier_holders_keys() {
     apply(&database, "alice", Change::Put { entries, keep_s: 60 }).unwrap();
     let table = database.table();
     let earlier = table.tenants().unwrap().remove(0);
-    while let ids @ [_, ..] = &table.keys_of(&earlier).unwrap()[..] {
+    while let ids @ [_, ..] = &table.keys_of(&earlier, 1024).unwrap()[..] {
         assert!(table.evict_abroad(&earlier, ids, 60).unwrap());
     }
     let ([queue], mut owed) = (<[Queue; 1]>::try_from(table.queues().unwrap()).unwrap(), Vec::new());

@@ -36,7 +36,7 @@ pub async fn enc_keys(
     token: Option<u64>,
 ) -> Result<Keys, Failure> {
     let ((run, gateway, route), came) = (reach(world, number, &pair.master, pair)?, Instant::now());
-    gateway.check_worth_trying(pair)?;
+    gateway.check_worth_trying(&route)?;
     let keys = run.call_core(|core| Ok(core.issue(pair, 2, token))).await?;
     if gateway.host.route(pair.clone()).map(|now| now.terms) != Ok(route.terms) {
         return Err(Failure::UNSURE);
@@ -138,7 +138,10 @@ pub async fn rekey(world: Arc<World>, number: usize, pair: Pair) {
                     Some(wait_ms) => sleep(ms(wait_ms)).await,
                     None => *world.calm.wait().await,
                 }
-                _ = collect(&world, 1 - number, &pair, &ids, token).await;
+                if collect(&world, 1 - number, &pair, &ids, token).await.is_ok() && token.is_some() {
+                    world.calm.wait().await;
+                    _ = collect(&world, 1 - number, &pair, &ids, token).await;
+                }
             });
             is_done = is_calm;
             break;

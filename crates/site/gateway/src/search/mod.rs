@@ -9,6 +9,7 @@
 //! must rest on no chance: a `select!` is `biased`, no `watch` wakes tasks, and no hash map orders them.
 
 mod applications;
+mod bystanders;
 mod core;
 mod faults;
 mod judge;
@@ -118,10 +119,10 @@ fn a_seed_runs_the_same_way_each_time() {
     (0..5).for_each(|seed| assert_eq!(run(seed, None), run(seed, None), "seed {seed}"));
 }
 
-/// The first is of L1070, the second of A991, and the others of L992.
+/// The first is of L1070, the second of A991, the last of A2449, and the others of L992.
 #[test]
 fn seeds_that_found_bugs_pass() {
-    [10339, 3087, 2016, 2122, 3007].into_iter().for_each(|seed| search(seed..seed + 1));
+    [10339, 3087, 2016, 2122, 3007, 70253].into_iter().for_each(|seed| search(seed..seed + 1));
 }
 
 /// With its fix taken out, some seed must break this promise.
@@ -133,6 +134,11 @@ fn finds(bug: Bug, sign: &str) {
 #[test]
 fn it_finds_a662() {
     finds(Bug::ForgetRevocation, "revoked");
+}
+
+#[test]
+fn it_finds_a2449() {
+    finds(Bug::SpareClaimed, "revoked");
 }
 
 #[test]

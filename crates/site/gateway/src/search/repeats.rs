@@ -42,7 +42,7 @@ fn cut(world: &World, name: &str, is_cut: bool) {
     world.regroup(0, name, |it| it.is_cut = is_cut);
 }
 
-fn has_no_standby(world: &World) -> bool {
+pub fn has_no_standby(world: &World) -> bool {
     world.names(0).len() == 4
 }
 

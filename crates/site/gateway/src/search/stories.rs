@@ -8,10 +8,13 @@ use tokio::time::sleep;
 use uuid::{Builder, Uuid, Version};
 
 use super::applications::{dec_keys, enc_keys};
+use super::repeats::has_no_standby;
 use super::stranger::{new_key, pair, send, void};
 use super::world::{PEER, World, empty_disk, ms, pairs};
 use super::{CALM, SETTLING, shows, where_first, with_a_gate_of};
+use crate::messages::MAX_IDS;
 use crate::planted::Bug;
+use crate::{Failure, Pair};
 
 /// L1070.
 #[test]
@@ -108,12 +111,16 @@ async fn revoke_alice_after(world: &World, calls: usize, meanwhile: impl Fn()) -
         ids.push(enc_keys(world, 0, &pairs()[0].1, None).await.unwrap()[0].0);
     }
     meanwhile();
+    revoke_alice(world);
+    sleep(CALM).await;
+    ids[0]
+}
+
+pub fn revoke_alice(world: &World) {
     world.amend(0, |network| {
         network.core.revoke("alice");
         network.vacant.insert("alice".into());
     });
-    sleep(CALM).await;
-    ids[0]
 }
 
 async fn warns_of_voids(world: &World) -> bool {
@@ -174,5 +181,91 @@ fn a_void_of_all_keys_ends_one_whose_call_met_a_full_queue() {
             assert!(collected.is_err(), "the key outlived the void, with a lag of {lag_ms} ms");
         }
         assert_eq!(served.len(), 2, "the lags must span the call");
+    });
+}
+
+/// The stranger sends this many keys, in full calls and within its rate. Returns the first.
+async fn relay_many(world: &World, pair: &Pair, count: u128) -> Uuid {
+    sleep(SETTLING).await;
+    for keys in Vec::from_iter((1..=count).map(new_key)).chunks(MAX_IDS) {
+        send(world, 0, pair, keys).await.unwrap();
+        sleep(ms(2000)).await;
+    }
+    new_key(1).0
+}
+
+/// W2600.
+#[test]
+fn a_void_of_all_is_answered_only_once_the_oldest_key_has_ended() {
+    let story = async |world: &Arc<World>| {
+        let first = relay_many(world, &pair("alice"), 3 * MAX_IDS as u128).await;
+        assert!(void(world, 0, &pair("alice"), &[]).await.unwrap().is_success());
+        world.kill(0, "gate");
+        sleep(SETTLING).await;
+        assert!(dec_keys(world, 0, &pair("alice"), &[first], None).await.is_err());
+    };
+    shows(Bug::AnswerEarly, has_no_standby, story);
+}
+
+/// W2600. The first try ends the key at the gateway alone.
+#[test]
+fn a_void_of_all_that_is_repeated_ends_what_a_silent_machine_has_kept() {
+    where_first(has_no_standby, async |world| {
+        let (pair, cut) = (pair("alice"), |is_cut| world.regroup(0, "city", |it| it.is_cut = is_cut));
+        let key = relay_many(world, &pair, 1).await;
+        cut(true);
+        assert!(!void(world, 0, &pair, &[]).await.unwrap().is_success());
+        sleep(CALM).await;
+        cut(false);
+        assert!(void(world, 0, &pair, &[]).await.unwrap().is_success());
+        assert!(dec_keys(world, 0, &pair, &[key], None).await.is_err());
+    });
+}
+
+/// A2449. Zoe's first home keeps her claim, and her second copies it again after losing its disk.
+#[test]
+fn a_revocation_ends_a_key_that_its_slave_abroad_has_been_sent() {
+    let fits = |world: &World| world.network(1).machines("north", "").len() == 1;
+    shows(Bug::SpareClaimed, fits, async |world| {
+        let pair = &pairs()[0].1;
+        sleep(SETTLING).await;
+        let ids = [enc_keys(world, 0, pair, None).await.unwrap()[0].0];
+        dec_keys(world, 1, pair, &ids, Some(1)).await.unwrap();
+        world.amend(1, |network| network.homes.get_mut("zoe").unwrap().push("north"));
+        sleep(SETTLING).await;
+        dec_keys(world, 1, pair, &ids, Some(1)).await.unwrap();
+        revoke_alice(world);
+        sleep(CALM).await;
+        assert!(!warns_of_voids(world).await);
+        assert_eq!(dec_keys(world, 1, pair, &ids, Some(1)).await.err(), Some(Failure::NotFound));
+        world.kill(1, "north");
+        world.regroup(1, "north", |it| it.disk = empty_disk());
+        world.boot(1, "north");
+        for _ in 0..100 {
+            assert!(dec_keys(world, 1, pair, &ids, Some(1)).await.is_err());
+        }
+    });
+}
+
+/// A2592. Zoe is the master of two pairs, each with 2,048 old keys.
+#[test]
+fn every_pairs_latest_key_is_voided_before_any_pairs_old_ones() {
+    where_first(has_no_standby, async |world| {
+        let mut latest = Vec::new();
+        sleep(SETTLING).await;
+        for (_, pair) in &pairs()[1..] {
+            for _ in 0..1024 {
+                enc_keys(world, 1, pair, None).await.unwrap();
+            }
+            latest.push((pair.clone(), enc_keys(world, 1, pair, None).await.unwrap()[0].0));
+        }
+        world.amend(1, |network| {
+            network.core.revoke("zoe");
+            network.vacant.insert("zoe".into());
+        });
+        sleep(ms(2000)).await;
+        for (pair, id) in latest {
+            assert_eq!(dec_keys(world, 0, &pair, &[id], None).await.err(), Some(Failure::NotFound));
+        }
     });
 }
