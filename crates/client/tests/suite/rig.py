@@ -149,7 +149,12 @@ class Relay:
 
 
 class SlowMachine:
-    """Has a node's certificate, notes when it is asked for a status, and rejects each request after `delay` seconds."""
+    """Has a node's certificate, notes when it is asked for a status, and rejects each request after `delay` seconds.
+
+    It does not know conditional tries, which so cost it nothing and do not count.
+    """
+
+    NO_SUCH_PATH = b"HTTP/1.1 404 No\r\nContent-Length: 2\r\n\r\n{}"
 
     def __init__(self, bundle: Path, delay: float) -> None:
         self.delay, self.asked = delay, list[float]()
@@ -167,11 +172,19 @@ class SlowMachine:
     def answer(self, raw: socket.socket) -> None:
         with suppress(OSError), self.tls.wrap_socket(raw, server_side=True) as link, link.makefile("rb") as lines:
             link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            is_conditional = False
             for line in lines:
-                self.asked += [time.monotonic()] * (b"/status" in line)
+                if line.startswith(b"GET "):
+                    is_conditional = b"/if-partner-silent/" in line
+                    self.asked += [time.monotonic()] * (b"/status" in line and not is_conditional)
                 if line == b"\r\n":
-                    time.sleep(self.delay)
-                    link.sendall(b'HTTP/1.1 400 No\r\nContent-Length: 16\r\n\r\n{"message":"no"}')
+                    link.sendall(self.reply(is_conditional))
+
+    def reply(self, is_conditional: bool) -> bytes:
+        if is_conditional:
+            return self.NO_SUCH_PATH
+        time.sleep(self.delay)
+        return b'HTTP/1.1 400 No\r\nContent-Length: 16\r\n\r\n{"message":"no"}'
 
     def close(self) -> None:
         self.listener.shutdown(socket.SHUT_RDWR)

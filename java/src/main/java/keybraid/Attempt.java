@@ -6,10 +6,20 @@ import java.util.concurrent.CompletableFuture;
 final class Attempt implements AutoCloseable {
     final Request request;
     /** Ends with the try, and says whether the caller got what it asked for. */
-    final CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+    final CompletableFuture<Boolean> accepted;
 
     Attempt(Request request) {
+        this(request, new CompletableFuture<>());
+    }
+
+    private Attempt(Request request, CompletableFuture<Boolean> accepted) {
         this.request = request;
+        this.accepted = accepted;
+    }
+
+    /** A part of the same try, for a machine to serve only if its partner is silent. */
+    Attempt ifPartnerSilent() {
+        return new Attempt(request.ifPartnerSilent(), accepted);
     }
 
     <T> T accept(T result) {

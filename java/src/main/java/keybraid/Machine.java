@@ -31,6 +31,9 @@ final class Machine {
     private final Deque<Long> dials = new ArrayDeque<>();
 
     private long redialAt = System.nanoTime();
+    /** Until then, word that the machine is back does not bring that forward again. */
+    private long hurriedUntil = System.nanoTime();
+
     private boolean isClosed;
 
     Machine(String text, Tls tls) {
@@ -132,6 +135,21 @@ final class Machine {
             redialAt = System.nanoTime() + ThreadLocalRandom.current().nextLong(REDIAL_SPARE_WITHIN);
             dial();
         }
+    }
+
+    /** Its partner says that it has come back. A caller that cannot reach it heeds that only once. */
+    synchronized void onBack(long dialWithin) {
+        long now = System.nanoTime();
+        if (idle.isEmpty() && awaitedDials() == 0 && now - hurriedUntil >= 0) {
+            hurriedUntil = now + REDIAL_SPARE_WITHIN;
+            if (redialAt - now > dialWithin) {
+                redialAt = now + ThreadLocalRandom.current().nextLong(dialWithin + 1);
+            }
+        }
+    }
+
+    synchronized boolean hasIdleConnection() {
+        return !idle.isEmpty();
     }
 
     private long awaitedDials() {

@@ -21,10 +21,13 @@ final class Race {
      */
     record Rules(long patience, Predicate<Outcome> suffices, ToLongFunction<Outcome> limit, Comparator<Outcome> rank) {}
 
-    private final CompletableFuture<Result> result = new CompletableFuture<>();
+    final CompletableFuture<Result> result = new CompletableFuture<>();
     private final Supplier<CompletableFuture<Outcome>> other;
     private final Rules rules;
     private boolean hasAskedOther;
+    /** Ends with the last of the conditional tries. */
+    private CompletableFuture<Void> conditionalTries = CompletableFuture.completedFuture(null);
+
     private Result first;
 
     private Race(Supplier<CompletableFuture<Outcome>> other, Rules rules) {
@@ -34,13 +37,34 @@ final class Race {
 
     static CompletableFuture<Result> run(
             CompletableFuture<Outcome> usual, Supplier<CompletableFuture<Outcome>> other, Rules rules) {
+        return start(usual, other, rules).result;
+    }
+
+    static Race start(CompletableFuture<Outcome> usual, Supplier<CompletableFuture<Outcome>> other, Rules rules) {
         var race = new Race(other, rules);
         race.unlessOverWithin(rules.patience, race::askOther);
         race.follow(usual, false);
-        return race.result;
+        return race;
     }
 
-    private void unlessOverWithin(long time, Runnable work) {
+    /** Makes a try that the other may decline, unless that has been asked outright. It counts only if it is served. */
+    void tryOther(Supplier<CompletableFuture<Outcome>> conditional) {
+        var ended = new CompletableFuture<Void>();
+        synchronized (this) {
+            if (hasAskedOther || first != null) {
+                return;
+            }
+            conditionalTries = CompletableFuture.allOf(conditionalTries, ended);
+        }
+        conditional.get().thenAccept(outcome -> {
+            if (outcome.isServed()) {
+                result.complete(new Result(outcome, true));
+            }
+            ended.complete(null);
+        });
+    }
+
+    void unlessOverWithin(long time, Runnable work) {
         Future<?> timer = Threads.after(time, work);
         result.whenComplete((ignored, defect) -> timer.cancel(false));
     }
@@ -65,16 +89,19 @@ final class Race {
     private void hear(Result heard) {
         Result earlier;
         boolean isEarly;
+        CompletableFuture<Void> tries;
         synchronized (this) {
             earlier = first;
             first = earlier == null ? heard : earlier;
             isEarly = !hasAskedOther;
+            tries = conditionalTries;
         }
         if (earlier != null) {
             result.complete(rules.rank.compare(heard.outcome, earlier.outcome) > 0 ? heard : earlier);
             return;
         }
-        long limit = isEarly && rules.suffices.test(heard.outcome) ? 0 : rules.limit.applyAsLong(heard.outcome);
+        boolean suffices = isEarly && rules.suffices.test(heard.outcome);
+        long limit = suffices && tries.isDone() ? 0 : rules.limit.applyAsLong(heard.outcome);
         if (limit == 0) {
             result.complete(heard);
             return;
@@ -82,6 +109,10 @@ final class Race {
         if (limit != NO_LIMIT) {
             unlessOverWithin(limit, () -> result.complete(heard));
         }
-        askOther();
+        if (suffices) {
+            tries.thenRun(() -> result.complete(heard));
+        } else {
+            askOther();
+        }
     }
 }

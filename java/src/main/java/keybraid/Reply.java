@@ -141,6 +141,16 @@ final class Reply {
         return number(headers.get("retry-after")).orElse(0);
     }
 
+    /** Whether it comes from a machine that is not the active one. */
+    boolean isPassedOn() {
+        return headers.containsKey("keybraid-passed-on");
+    }
+
+    /** Present if the machine's partner has just come back. */
+    Optional<Integer> dialPartnerWithinMillis() {
+        return number(headers.get("keybraid-dial-partner-within-ms"));
+    }
+
     /** Whether this denial is of the call, by the site that serves its caller. */
     boolean isServedHere() {
         return detail("keybraid_served_here").equals(Optional.of("true"));

@@ -27,6 +27,11 @@ record Request(String path, String body, UUID token, boolean collects) {
         return new Request(path(master, "dec_keys"), body, token, true);
     }
 
+    /** The condition is no header, because a server that did not know the header would serve every such call. */
+    Request ifPartnerSilent() {
+        return new Request("/if-partner-silent" + path, body, token, collects);
+    }
+
     private static String path(String peer, String call) {
         return "/api/v1/keys/" + URLEncoder.encode(peer, UTF_8).replace("+", "%20") + "/" + call;
     }

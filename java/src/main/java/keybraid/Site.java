@@ -20,7 +20,14 @@ final class Site {
     private static final long SLOWNESS_LASTS = Threads.millis(2000);
 
     private static final long LONGEST_PATIENCE = Threads.millis(500);
-    /** For the same reason, {@code overloaded} is put to the other machine only this often. */
+    /**
+     * Such patience must not outlast a takeover. So meanwhile it asks the other machine at these times, on condition that
+     * its partner has fallen silent. A site that is only busy declines that at almost no cost.
+     */
+    private static final List<Long> ASK_IF_SILENT_AFTER = List.of(ASK_OTHER_AFTER, Threads.millis(100));
+    /** A caller that the active machine serves worse than its standby does turns back to it only this often. */
+    private static final long LEAVE_STANDBY_EVERY = Threads.millis(10_000);
+    /** To spare a busy site, {@code overloaded} is put to the other machine only this often. */
     private static final long DOUBT_OVERLOAD_EVERY = Threads.millis(10_000);
 
     /** A second try that turns out needless is paid for by this many calls. */
@@ -47,6 +54,7 @@ final class Site {
     private long patience;
     private long patienceEnds = System.nanoTime();
     private long nextDoubt = System.nanoTime();
+    private long mayLeaveStandbyAt = System.nanoTime();
 
     Site(String urls, Tls tls) {
         machines = Arrays.stream(urls.split(",", -1)).map(url -> new Machine(url.strip(), tls)).toList();
@@ -72,8 +80,17 @@ final class Site {
         var answer = machines.get(first).ask(attempt);
         spare.keepWarm();
         var rules = new Race.Rules(wait, this::suffices, Site::limit, RANK);
-        return Race.run(answer, () -> spare.ask(attempt), rules).thenApply(result -> {
+        var race = Race.start(answer, () -> spare.ask(attempt), rules);
+        ASK_IF_SILENT_AFTER.stream().filter(after -> after < wait).forEach(after -> race.unlessOverWithin(after, () -> {
+            if (spare.hasIdleConnection()) {
+                race.tryOther(() -> spare.ask(attempt.ifPartnerSilent()));
+            }
+        }));
+        return race.result.thenApply(result -> {
             learn(result, first, began, wait);
+            if (result.outcome().isServed()) {
+                heed(result.outcome().reply(), result.isOthers() ? 1 - first : first, first);
+            }
             return result.outcome();
         });
     }
@@ -103,6 +120,22 @@ final class Site {
         }
         if (result.isOthers() && !isOverloaded) {
             usual = 1 - first;
+        }
+    }
+
+    /** Acts on what the machine that served has said of its partner. */
+    private void heed(Reply reply, int server, int first) {
+        Machine partner = machines.get(1 - server);
+        reply.dialPartnerWithinMillis().ifPresent(within -> partner.onBack(Threads.millis(within)));
+        boolean mayLeave = server == first && reply.isPassedOn() && partner.hasIdleConnection();
+        long now = System.nanoTime();
+        synchronized (this) {
+            if (!reply.isPassedOn()) {
+                mayLeaveStandbyAt = now;
+            } else if (mayLeave && now - mayLeaveStandbyAt >= 0) {
+                mayLeaveStandbyAt = now + LEAVE_STANDBY_EVERY;
+                usual = 1 - server;
+            }
         }
     }
 
