@@ -1,7 +1,5 @@
 # P460: past a machine's rate of handshakes, new callers wait with no refusal
 
-**Known issue.** When new connections come faster than a machine can shake hands, callers wait with no refusal for the first 2.5 s, or until a single burst has been served. Keep connections open, as our clients do.
-
 **Found by** `bench handshakes` on a [slow host](../decisions/gathering.md#where-else-the-time-goes).
 
 **How it shows.** With a node on one core of a busy host, 2,000 pairs opened a connection for each call, twice a second. Of 9,694 calls, 2,788 had no answer within a second. The load generator was short of CPU too.
@@ -10,8 +8,10 @@
 
 The only quick refusal is to close the connection. That was the rule once, after 0.5 s, and it turned away callers that a busy host would have served ([P1](P1.md)). At 0.3 s [as many calls hung](../decisions/handshake-storms.md#what-was-tried-and-dropped).
 
-**Fixed in part.** It is a flood once a caller has waited 2 s, and newcomers still number three quarters of the handshakes done. Each newcomer then closes the connections from its address that have waited 0.5 s. The flood is over once none has been closed for 5 s. The script that kept 3,000 callers waiting, and allowed them 1 s after the first 3 s, then held.
+**Fix.** A caller among more than 400 gets a TLS alert after 0.4 s ([S2415](S2415.md)). Fewer wait that long only on a starved host ([S11](S11.md)) or with a slow token, and are served in turn unless they keep coming.
+
+It is then a flood once a caller has waited 2 s, and newcomers still number three quarters of the handshakes done. Each newcomer then closes the connections from its address that have waited 0.5 s. The flood is over once none has been closed for 5 s. The script that kept 3,000 callers waiting, and allowed them 1 s after the first 3 s, then held.
 
 **Cost.** A burst within 5 s of a flood is treated as part of it. Not timed alone.
 
-**Tests.** `a_lasting_flood_is_turned_away_promptly_…` in `crates/site/https/src/door.rs`. Both scripts of `bugs/cases/p460_handshake_flood.py` show the first seconds: one by timing, and one that must.
+**Tests.** `a_lasting_flood_is_turned_away_promptly_…` and `nobody_in_a_crowd_waits_long_…` in `crates/site/https/src/turns.rs`. Both scripts that showed the first seconds held after the fix, and were deleted.

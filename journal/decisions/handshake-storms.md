@@ -49,3 +49,26 @@ Those hangs remain. They are calls of the reconnecting pairs, made just as 9,000
 niceness 10 may not even accept and refuse that many in time. The two causes were not measured apart. Accepting at the usual priority, and only computing at the lower one, was not built.
 
 The price of the design is that on a host that other programs keep busy, a new connection waits longer than it did.
+
+## Crowds
+
+Release 0.5.0 left thousands of calls in silence when callers reconnected together ([S2415](../bugs/S2415.md)). These are single runs of `reconnect`'s load on a busy host. Release 0.5.0 hung 3,658 to 7,422 calls there, and its connected pairs missed 0 to 1,645.
+
+| Design | Hung | Connected pairs' misses | Normal after, s |
+|---|---|---|---|
+| An alert after 0.3 s, with the old pacing | 290 | 2,117 | Over 8 |
+| An alert after 0.15 s, and no pacing until the line waits 25 ms | 334 | 2,007 | 3.2 |
+| An alert after 0.3 s, and pacing by a probe that nobody waits for | 0; 468 | 1,164; 1,831 | 3.7; 5.5 |
+| Also a hello is read only in its turn | 0 | 1,480 | 4.8 |
+| That at niceness 5 | 0 | 530 | 5.7 |
+| **That without niceness, and closes are put off** | 0 | **0** | 4.3 |
+| The same at niceness 5, and at 10 with less pacing | 0; 6 | 0; 0 | 3.1; 2.9 |
+
+Connected pairs missed almost only in the first half second. A profile showed why no pacing of handshakes helped there. Closing 6,000 connections filled the runtime, and accepting as many and reading their hellos took 40% to 70% of both cores, much of it in faults on fresh memory.
+Putting off closes had shown no gain in an earlier study, while the door was unpaced.
+
+Niceness stays out, because of [P1](../bugs/P1.md). With standbys on the same cores it did spare connected pairs (273 and 650 misses), but it made the alerts late too, and about 3,000 calls hung. Accepting and refusing on a thread of the usual priority was not built.
+
+After a restart, service was normal in 8.3 s with the alert at 0.4 s, and in 10.9 s with it at 0.2 s, since callers dial again at once. Letting the door yield for up to 30 ms, not 10, made no clear difference.
+
+The first rule for a crowd counted all who had waited with a caller. It turned away a modest burst from one address for another's flood, so the count is now of the turns that the caller's own address needs.

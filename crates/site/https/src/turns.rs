@@ -1,0 +1,240 @@
+//! Turns at answering a caller's hello, which is where a handshake begins to cost.
+//!
+//! Addresses take turns, and in a rush each one's newest caller goes first, who is the least likely to leave before being
+//! served. One of a crowd is turned away if its turn has not come soon. So is one of a smaller, lasting
+//! [flood](crate::flood).
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::io;
+use std::net::IpAddr;
+use std::ops::Bound;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use crate::flood::{EBB, Flood};
+use crate::lock;
+
+/// It is a rush once someone has waited this long.
+const RUSH_AFTER: Duration = Duration::from_millis(50);
+/// One of a crowd is turned away after this long. Much sooner, and callers that dial again at once would take the door's
+/// time from the handshakes. Much later, and with its wait to be accepted it would meet a second of silence.
+const LONGEST_SILENCE: Duration = Duration::from_millis(400);
+/// An address is in a crowd if serving all its callers takes more than this many turns. Fewer are slow only on a starved
+/// host or with a slow token, and all get their turn.
+pub const MANY: usize = 400;
+
+#[derive(Clone)]
+pub struct Turns(Arc<Mutex<Waiting>>);
+
+struct Waiting {
+    free: usize,
+    /// Each address's callers, oldest first.
+    callers: BTreeMap<IpAddr, VecDeque<(Instant, oneshot::Sender<Turn>)>>,
+    /// Where the last turn went.
+    last: Bound<IpAddr>,
+    flood: Flood,
+    /// Until when each address's callers count as part of a crowd.
+    crowded: HashMap<IpAddr, Instant>,
+    tidied_at: Instant,
+}
+
+impl Waiting {
+    /// Whether a caller that has waited long must go. Those who remain of a crowd must too, or newcomers would bury them.
+    fn crowds_out(&mut self, from: IpAddr) -> bool {
+        let now = Instant::now();
+        if now >= self.tidied_at + EBB {
+            self.tidied_at = now;
+            self.crowded.retain(|_, until| now < *until);
+        }
+        let is_crowded = self.crowded.get(&from).is_some_and(|until| now < *until) || {
+            let own = self.callers.get(&from).map_or(0, VecDeque::len);
+            self.callers.values().take(MANY + 1).map(|it| it.len().min(own)).sum::<usize>() > MANY
+        };
+        self.crowded.extend(is_crowded.then_some((from, now + EBB)));
+        is_crowded
+    }
+
+    fn next(&mut self) -> Option<oneshot::Sender<Turn>> {
+        let (&address, _) = self.callers.range((self.last, Bound::Unbounded)).chain(&self.callers).next()?;
+        self.last = Bound::Excluded(address);
+        let callers = self.callers.get_mut(&address)?;
+        let oldest = callers.pop_front_if(|(since, _)| since.elapsed() < RUSH_AFTER);
+        let (_, next) = oldest.or_else(|| callers.pop_back())?;
+        if callers.is_empty() {
+            self.callers.remove(&address);
+        }
+        if !next.is_closed() {
+            self.flood.on_turn();
+        }
+        Some(next)
+    }
+}
+
+/// Dropping it gives the next caller a turn.
+pub struct Turn(Option<Turns>);
+
+impl Turns {
+    pub fn new(at_once: usize) -> Self {
+        Self(Arc::new(Mutex::new(Waiting {
+            free: at_once,
+            callers: BTreeMap::new(),
+            last: Bound::Unbounded,
+            flood: Flood::new(),
+            crowded: HashMap::new(),
+            tidied_at: Instant::now(),
+        })))
+    }
+
+    pub fn are_awaited(&self) -> bool {
+        !lock(&self.0).callers.is_empty()
+    }
+
+    /// Fails if the caller must be turned away.
+    pub async fn take(&self, from: IpAddr) -> io::Result<Turn> {
+        let (sender, turn) = oneshot::channel();
+        {
+            let mut waiting = lock(&self.0);
+            if let Some(free) = waiting.free.checked_sub(1) {
+                waiting.free = free;
+                return Ok(Turn(Some(self.clone())));
+            }
+            let Waiting { callers, flood, .. } = &mut *waiting;
+            let callers = callers.entry(from).or_default();
+            while callers
+                .pop_front_if(|(since, caller)| caller.is_closed() || flood.turns_away(since.elapsed()))
+                .is_some()
+            {}
+            flood.on_arrival(callers.front().map_or(Duration::ZERO, |(since, _)| since.elapsed()));
+            callers.push_back((Instant::now(), sender));
+        }
+        let crowded_out = async {
+            sleep(LONGEST_SILENCE).await;
+            while !lock(&self.0).crowds_out(from) {
+                sleep(RUSH_AFTER).await;
+            }
+        };
+        let turn = tokio::select! {
+            biased;
+            turn = turn => turn.ok(),
+            () = crowded_out => None,
+        };
+        turn.ok_or_else(|| {
+            io::Error::other("connections keep coming faster than this machine can shake hands")
+        })
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        while let Some(turns) = self.0.take() {
+            let mut waiting = lock(&turns.0);
+            let Some(next) = waiting.next() else {
+                return waiting.free += 1;
+            };
+            drop(waiting);
+            self.0 = next.send(Turn(Some(turns))).err().and_then(|mut unwanted| unwanted.0.take());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::flood::{BURST, LONGEST_WAIT};
+
+    const HANDSHAKE: Duration = Duration::from_millis(10);
+
+    /// Callers come from this address, each after its gap. Returns how long each waited, and whether for a turn.
+    async fn waits(
+        turns: &Turns,
+        host: u8,
+        gaps: impl IntoIterator<Item = Duration>,
+    ) -> Vec<(Duration, bool)> {
+        let mut callers = Vec::new();
+        for gap in gaps {
+            tokio::time::sleep(gap).await;
+            let (turns, came) = (turns.clone(), Instant::now());
+            callers.push(tokio::spawn(async move {
+                let turn = turns.take([127, 0, 0, host].into()).await;
+                let waited = came.elapsed();
+                tokio::time::sleep(HANDSHAKE).await;
+                (waited, turn.is_ok())
+            }));
+        }
+        let mut waits = Vec::new();
+        for caller in callers {
+            waits.push(caller.await.unwrap());
+        }
+        waits
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_flood_is_turned_away_promptly_and_a_burst_from_elsewhere_is_not() {
+        let turns = Turns::new(1);
+        let (flood, burst) =
+            tokio::join!(waits(&turns, 1, [HANDSHAKE / 2; 2000]), waits(&turns, 2, [Duration::ZERO; 250]));
+        let (early, late) = flood.split_at(600);
+        assert!(early.iter().all(|(waited, _)| *waited <= BURST + 2 * LONGEST_WAIT));
+        assert!(late.iter().all(|(waited, _)| *waited <= 2 * LONGEST_WAIT + HANDSHAKE));
+        assert!(flood.iter().filter(|(_, had_turn)| *had_turn).count() >= 750);
+        assert!(burst.iter().all(|(_, had_turn)| *had_turn));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_burst_with_a_trickle_behind_it_is_served_in_full_even_after_a_flood() {
+        let turns = Turns::new(1);
+        waits(&turns, 1, [HANDSHAKE / 2; 1000]).await;
+        let gaps = [EBB].into_iter().chain([Duration::ZERO; 400]).chain([2 * HANDSHAKE; 400]);
+        assert!(waits(&turns, 1, gaps).await.iter().all(|(_, had_turn)| *had_turn));
+    }
+
+    /// S2415.
+    #[tokio::test(start_paused = true)]
+    async fn nobody_in_a_crowd_waits_long_and_the_turns_are_not_wasted() {
+        let (turns, crowd) = (Turns::new(1), [Duration::ZERO; 3000]);
+        let waits = waits(&turns, 1, crowd.into_iter().chain([2 * HANDSHAKE / 3; 300])).await;
+        assert!(waits.iter().all(|(waited, _)| *waited <= LONGEST_SILENCE));
+        assert!(waits.iter().filter(|(_, had_turn)| *had_turn).count() >= 200);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_may_come_from_many_addresses() {
+        let turns = Turns::new(1);
+        let from = |host| waits(&turns, host, [Duration::ZERO; 10]);
+        let waits = futures_util::future::join_all((1..=200).map(from)).await.concat();
+        assert!(waits.iter().all(|(waited, _)| *waited <= LONGEST_SILENCE));
+    }
+
+    /// Of four callers at these addresses, who wait this long for one thread. The third leaves.
+    async fn order_after(wait: Duration, hosts: [u8; 4]) -> Vec<u8> {
+        let (turns, order) = (Turns::new(1), Arc::new(Mutex::new(Vec::new())));
+        let first = turns.take([127, 0, 0, 1].into()).await;
+        let callers = [1, 2, 3, 4].map(|number| {
+            let (turns, order) = (turns.clone(), order.clone());
+            let from = [127, 0, 0, hosts[usize::from(number) - 1]].into();
+            tokio::spawn(async move { turns.take(from).await.iter().for_each(|_| lock(&order).push(number)) })
+        });
+        tokio::time::sleep(wait).await;
+        callers[2].abort();
+        drop(first);
+        for caller in callers {
+            let _ = caller.await;
+        }
+        assert_eq!(lock(&turns.0).free, 1);
+        lock(&order).clone()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_oldest_goes_first_except_in_a_rush() {
+        assert_eq!(order_after(RUSH_AFTER / 2, [1; 4]).await, [1, 2, 4]);
+        assert_eq!(order_after(RUSH_AFTER * 2, [1; 4]).await, [4, 2, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rush_from_one_address_does_not_bury_a_caller_from_another() {
+        assert_eq!(order_after(RUSH_AFTER * 2, [2, 1, 1, 1]).await, [4, 1, 2]);
+    }
+}
