@@ -69,7 +69,8 @@ impl ClientError {
     /// Whether this is how a node acts that has no time for a handshake.
     fn is_turned_away(&self) -> bool {
         let Self::Io(cause) = self else { return false };
-        cause.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&Tls::AlertReceived(Alert::InternalError))
+        cause.get_ref().and_then(|inner| inner.downcast_ref())
+            == Some(&Tls::AlertReceived(Alert::InternalError))
     }
 
     /// Whether the network failed or damaged something, so that a new connection may do better.
