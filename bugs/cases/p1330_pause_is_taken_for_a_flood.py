@@ -1,22 +1,30 @@
-"""A waiting handshake is closed only once connections have come too fast for 2 s (docs/api.md)."""
+"""One of a few waiting handshakes is closed only once connections have come too fast for 2 s (docs/api.md)."""
 
 import os
 import select
 import signal
 import socket
+import ssl
 import time
 from contextlib import suppress
 
-from bugs.cases.p460_handshake_flood import client_hello
 from bugs.rig import Faults, bug, diamond, stage, up
 
 BURST, LATECOMERS, TRIES = 200, 10, 5
 PAUSE_S = 2.2
+HANDSHAKE_RECORD = b"\x16"
+
+
+def client_hello(tls: ssl.SSLContext, host: str) -> bytes:
+    outgoing = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        tls.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname=host).do_handshake()
+    return outgoing.read()
 
 
 def is_answered(caller: socket.socket) -> bool:
     with caller, suppress(ConnectionError):
-        return bool(caller.recv(1))
+        return caller.recv(1) == HANDSHAKE_RECORD
     return False
 
 
