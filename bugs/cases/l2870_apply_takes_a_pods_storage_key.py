@@ -57,7 +57,7 @@ def after_a_pull(net: Net, piet: Path) -> Faults:
     yield from compare(secrets(net.dir), piet)
 
 
-@bug("L2870", "open", "removes storage.key", "removes node.key", seconds=10, root=True)
+@bug("L2870", "fixed", seconds=10, root=True)
 def after_another_operators_new_pod(control: bool) -> Faults:
     """In the control Piet copies the directory after the change."""
     with bundle(small(), "--kubernetes", "keys") as net:
@@ -67,7 +67,7 @@ def after_another_operators_new_pod(control: bool) -> Faults:
         yield from after_a_pull(net, shutil.copytree(net.dir, scratch() / "piet") if control else piet)
 
 
-@bug("L2870", "open", "removes node.key", seconds=10, root=True)
+@bug("L2870", "fixed", seconds=10, root=True)
 def after_another_operators_renewal(control: bool) -> Faults:
     """The control is the same."""
     with bundle(small(), "--kubernetes", "keys") as net:
@@ -78,7 +78,7 @@ def after_another_operators_renewal(control: bool) -> Faults:
         yield from after_a_pull(net, shutil.copytree(net.dir, scratch() / "piet") if control else piet)
 
 
-@bug("L2870", "open", "replaces storage.key", seconds=5)
+@bug("L2870", "fixed", seconds=5)
 def from_a_restored_directory(control: bool) -> Faults:
     """The control goes on with the first directory."""
     first, restored, backup = scratch() / "net", scratch() / "net", scratch() / "net.tar"

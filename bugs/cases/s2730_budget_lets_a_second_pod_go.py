@@ -78,7 +78,7 @@ class Cluster:
         return self.ask("POST", f"{PODS}/{pod}/eviction" + "?dryRun=All" * is_trial, eviction)[0] == 201
 
 
-@bug("S2730", "open", "was evicted while", seconds=40, root=True, programs=PROGRAMS)
+@bug("S2730", "fixed", seconds=40, root=True, programs=PROGRAMS)
 def before_the_first_is_made_again(control: bool) -> Faults:
     """A quota delays the new pod. The control has an integer `minAvailable` in the budget."""
     with Net() as net:

@@ -79,7 +79,7 @@ class Cluster:
         return self.ask("POST", f"{PODS}/{pod}/eviction" + "?dryRun=All" * is_trial, eviction)[0] == 201
 
 
-@bug("S2735", "open", "no pod can be evicted", seconds=40, root=True, programs=PROGRAMS)
+@bug("S2735", "fixed", seconds=40, root=True, programs=PROGRAMS)
 def after_remove_standby(control: bool) -> Faults:
     """The control deletes the StatefulSet and its pod by hand."""
     with Net() as net:

@@ -1,7 +1,5 @@
 # L2870: applying the Kubernetes manifests takes running pods' keys away, so they cannot start again
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** OPS75, OPS76 and B6.
@@ -27,6 +25,10 @@ The controls, which apply the first directory, pass.
 
 **Cause, traced.** `Pod::manifests` (`crates/operator/cluster/src/kubernetes/mod.rs`) lists whatever files the bundle has, even `node.key.old1`. `pull` brings no private key, and `restore` draws new storage keys.
 
-**Fix.** Generate no Secret from a bundle whose keys are missing or not the pod's, and say so. Better, keep the storage key in a Secret that is only ever created.
+**Fix.** A bundle that lacks its machine's key or storage key generates no Secret, so an apply leaves the cluster's as it is. `restore` draws no storage key for a pod. Files that were set aside stay out of a Secret.
+
+A Secret of its own for the keys was not taken. The first apply would move the keys out of the Secret that running pods have mounted.
+
+**Cost.** Such a directory cannot bring a machine's own settings into its Secret, though `sync` still sends them to the machine. A pod whose Secret is lost too needs `replace`.
 
 **Test.** `bugs/cases/l2870_apply_takes_a_pods_storage_key.py`.

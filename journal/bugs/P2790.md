@@ -1,5 +1,7 @@
 # P2790: in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
 
+**Known issue.** No fix has landed.
+
 **Found by** a model testing supply.
 
 **Promise.** RTE11, which allows 3%. **Takes** plain use: a lasting shortage on links that also carry critical traffic.
@@ -17,3 +19,5 @@
 **Fix.** Critical lots come out of a purse, refilled at the class's mean rate. A slight stock may borrow held key, detour, and ask for one key. With `supply-limits.patch`, 4 of 2,319 were refused on four fresh seeds, and no critical rekey.
 
 **Elsewhere.** P2791, P2796, and by reading P1221.
+
+**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.

@@ -1,5 +1,7 @@
 # P2791: refusals go on for up to 40 s after a rush, on steady links with 12% to spare
 
+**Known issue.** No fix has landed.
+
 **Found by** a model testing supply.
 
 **Promise.** B7. `docs/routing.md` blames such refusals on dips in the links' rates. These links have none.
@@ -18,3 +20,5 @@
 **Fix.** Steer by flow as well as level: loosen a ration while its stocks are hardly being refused. `supply-limits.patch` does so. Over those ten seeds it left 24 refusals of 229, but five seeds still fail. Without that rule, its other changes doubled this bug.
 
 **Elsewhere.** Probably P7, whose hub refuses for minutes after a rush.
+
+**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.

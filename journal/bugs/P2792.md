@@ -1,5 +1,7 @@
 # P2792: a bulk pair is refused while a longer path has key that nobody wants
 
+**Known issue.** No fix has landed.
+
 **Found by** a model testing supply.
 
 **Promise.** B7, and RTE17: bulk gets the inflow that others leave.
@@ -15,3 +17,5 @@
 **Fix.** Bulk that gives way may take a path on which no link rations anyone. With `supply-limits.patch` this seed holds, and four fresh ones refuse 38 in all, against 343.
 
 **Elsewhere.** P2796 is the same mistake in bulk's ration.
+
+**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.

@@ -1,5 +1,7 @@
 # P2793: in a shortage, a modest pair with large keys loses a third or more of them
 
+**Known issue.** No fix has landed.
+
 **Found by** a model testing supply.
 
 **Promise.** RTE11: those who ask for little, or seldom, are served.
@@ -18,3 +20,5 @@
 **Fix.** Count a key over the time since the stock was last served, as `Fairness::enter` does for pairs. Lend to any stock under half of the ration. A trial of the first, with `slight_bytes_per_s=40`, refused 3 of 90. Either alone refused 24% or more.
 
 **Elsewhere.** By reading, a pair that seldom asks for a batch.
+
+**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.

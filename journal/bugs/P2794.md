@@ -1,5 +1,7 @@
 # P2794: altering frames on two links by turns stops a site, although one is always clean
 
+**Known issue.** No fix has landed.
+
 **Found by** a model testing supply.
 
 **Promise.** B7 and B11. **Takes** several faults, but never two at one time.
@@ -13,3 +15,5 @@
 **Fix.** Treat a link in quarantine like a drained relay: a last resort, once one frame has passed its tag again. Its comment says that bad frames cost no key. Or start at 200 ms, and double with each failure. Neither was tried.
 
 **Elsewhere.** By reading, a site with one link stops for 5 s after one bad frame.
+
+**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.

@@ -1,5 +1,7 @@
 # P2795: on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
 
+**Known issue.** No fix has landed.
+
 **Found by** a model testing supply.
 
 **Promise.** B7 and B8. **Takes** plain use: a shortage, on lines of 25 to 30 ms between all nodes.
@@ -13,3 +15,5 @@
 **Fix.** Decide by the measured time from ordering key to the reply, and not by four round trips. Say `shortage` for any call that found the stock empty while it was short. Neither was tried.
 
 **Elsewhere.** By reading, slow disks lengthen the same wait, and S88's `overloaded` may be this.
+
+**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.

@@ -1,5 +1,7 @@
 # P2796: bulk is refused at 90% of the bound, although every link holds two minutes of key
 
+**Known issue.** No fix has landed.
+
 **Found by** a model testing supply.
 
 **Promise.** B7. **Takes** plain use: critical and bulk traffic that start together.
@@ -13,3 +15,5 @@
 **Fix.** No ration binds a stock that has a path with key for it and no ration. With `supply-limits.patch` this seed holds, and four fresh ones refuse 3 in all, against 154. The cases with 20 s remain. For those, the hold should grow only out of surplus inflow.
 
 **Elsewhere.** P2792 and P2790.
+
+**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.

@@ -1,7 +1,5 @@
 # S2730: the disruption budget lets a site's second machine be evicted while its first has no pod
 
-**Known issue.** No fix has landed.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** OPS74: one pod at a time, until `/syncedz` passes.
@@ -18,6 +16,6 @@
 
 **Cause, traced.** `crates/operator/cluster/src/kubernetes/shared.yaml` has `maxUnavailable: 1` over StatefulSets of one pod each. Kubernetes finds the expected number through the pods that exist. Once a pod is gone its StatefulSet no longer counts: `expectedPods` fell from 6 to 5, and `disruptionsAllowed` rose to 1.
 
-**Fix.** Have `write_manifests` write an integer `minAvailable`, one below the namespace's number of machines. That should ease S2735 too. Add the controller manager to `packaging/test_kubernetes.py`; it is in the same package as the API server.
+**Fix.** The budget has a `minAvailable` of one less than the namespace's machines.
 
 **Test.** `bugs/cases/s2730_budget_lets_a_second_pod_go.py`.

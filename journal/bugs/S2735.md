@@ -1,7 +1,5 @@
 # S2735: a removed machine's pod stays in the cluster and spends the disruption budget, so no other pod can be evicted
 
-**Known issue.** No fix has landed.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** OPS76 (each change rewrites the manifests) and OPS74.
@@ -18,8 +16,6 @@
 
 **Cause, traced.** `write_manifests` (`crates/operator/cluster/src/kubernetes/mod.rs`) deletes the machine's file, and `kubectl apply` removes nothing. The pod keeps the budget's labels.
 
-**Fix.** Keep a manifest with `replicas: 0` for a machine that has left. Print the command that deletes its Secret, account and volume, which by reading also stay, with its keys.
-
-**Elsewhere.** By reading, `replace --host` to another pod.
+**Fix.** A process that has left keeps its manifest, with no replica, and `admin` prints the command that deletes its Secret and volume. That covers `replace --host` too.
 
 **Test.** `bugs/cases/s2735_removed_pod_spends_the_budget.py`.

@@ -1,7 +1,5 @@
 # W2625: a restored directory has no Kubernetes manifests, and no later change writes them
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** OPS25 (`restore` gives a working directory), and OPS76 (each change rewrites the manifests, and a pod's host adds a pod).
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `back_up` (`crates/operator/cluster/src/backup.rs`) leaves them out. `follow_change` (`kubernetes/mod.rs`) writes them only if `kustomization.yaml` is there already.
 
-**Fix.** Record in the inventory that the network has pods, and go by that.
-
 **Take care,** by reading: `restore` gives each bundle a new `storage.key`, and each Secret is made from its bundle's files. So applying restored manifests would replace the storage key of every running pod, and each would refuse its volume at its next start. An operator who copies `kustomization.yaml` back meets that today. The Secret must keep its own key. The same holds after `storage-key`, where the manual says to delete the directory's.
+
+**Fix.** `restore` writes the manifests if any machine is a pod, and each later change follows. They have no Secrets, by [L2870](L2870.md)'s fix. A directory that 0.5.0 restored still gets none, since its storage keys are not the pods'.
 
 **Test.** `bugs/cases/w2625_restore_leaves_out_the_manifests.py`.

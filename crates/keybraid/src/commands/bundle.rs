@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into(), value_name = "IP")]
     monitor_ip: IpAddr,
 
-    /// Make a pod of each machine that has no `host`, and write manifests for `kubectl apply --server-side -k DIR`.
+    /// Make a pod of each machine that has no `host`, and write manifests for `kubectl apply --server-side --force-conflicts -k DIR`.
     /// Metrics then listen on every address [default: default]
     #[arg(long, value_name = "NAMESPACE", num_args = 0..=1, default_missing_value = "default")]
     #[arg(conflicts_with_all = ["hosts", "regions", "monitor_ip"])]

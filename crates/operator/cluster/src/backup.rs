@@ -11,10 +11,9 @@ use anyhow::{Context, Result, ensure};
 use keybraid_config::{ASIDE_FILE, DELTAS_FILE, EDITION_FILE, SharedFile};
 use zeroize::Zeroizing;
 
-use crate::files;
 use crate::layout::PAIRS;
 use crate::transaction::{self, LOCK, Transaction};
-use crate::{Bundle, Deployment, IdentityFiles, Layout};
+use crate::{Bundle, Deployment, IdentityFiles, Layout, files, kubernetes};
 
 /// Lists the certificates and keys that the directory did not have, so that a restore can tell them
 /// from those that the archive has lost.
@@ -101,6 +100,7 @@ fn has_only_folders(path: &Path) -> bool {
 }
 
 /// Recreates a network's directory, and signs nothing. Its bundles get new storage keys, so they suit empty disks.
+/// A pod's gets none.
 pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     let layout = Layout::new(dir)?;
     let (root, restoring) = (layout.root(), layout.root().join(RESTORING));
@@ -128,6 +128,9 @@ pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
         let mut mark = Transaction::default();
         deployment.mark_key_if_shared(&mut mark, |_| true)?;
         mark.commit(deployment.layout.root())?;
+        if kubernetes::has_pods(&restoring)? {
+            kubernetes::write_manifests(&restoring)?;
+        }
         let mut change = Transaction::default();
         link_all(&restoring, root, &mut change)?;
         change.remove(restoring.clone());

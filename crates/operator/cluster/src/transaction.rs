@@ -226,6 +226,12 @@ fn folders(root: &Path, plan: &[Planned]) -> BTreeSet<PathBuf> {
     above.into_iter().map(|folder| root.join(folder)).filter(|folder| folder.is_dir()).collect()
 }
 
+/// Whether it has one of the [`names_aside`].
+pub(crate) fn is_set_aside(path: &Path) -> bool {
+    let number = path.extension().and_then(|it| it.to_str()?.strip_prefix("old"));
+    number.is_some_and(|it| it.parse::<u32>().is_ok())
+}
+
 fn names_aside(path: &Path) -> impl Iterator<Item = PathBuf> {
     (1..).map(move |n| path.with_added_extension(format!("old{n}")))
 }

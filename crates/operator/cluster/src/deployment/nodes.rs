@@ -12,6 +12,7 @@ use super::Deployment;
 use super::holder::Holder;
 use crate::Placement;
 use crate::inventory::{LOCALHOST, NodeRecord, address, check_host};
+use crate::kubernetes::pod_named_by;
 use crate::layout::{APPLICATIONS, CA, DATA, MAP, STORAGE_KEY};
 
 /// A machine's three listening addresses.
@@ -179,7 +180,10 @@ impl Deployment {
     /// Gives every bundle a new storage key, unless approvals leave that to its machine.
     pub(crate) fn expect_empty_disks(&mut self) -> Result<()> {
         if self.inventory.placement == Placement::Loopback || !self.needs_approval()? {
-            self.unsaved.new_disks.extend(self.map.machines());
+            // A pod's Secret is made from its bundle, so a new key there would replace the one that opens its volume.
+            let machines =
+                Vec::from_iter(self.map.machines().filter(|it| pod_named_by(self.host(*it)).is_none()));
+            self.unsaved.new_disks.extend(machines);
         }
         Ok(())
     }

@@ -1,18 +1,20 @@
 //! Manifests for the machines that are pods, as a kustomization of the operator's directory.
 //!
 //! Each Secret is generated from its bundle when it is applied, so no manifest holds a key or an old certificate.
-//! Every change to the directory writes the manifests again.
+//! Applying one removes whatever it lacks, so a bundle that lacks its machine's keys gets none. Every change to the directory writes the manifests again.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_config::{DELTAS_FILE, NodeSettings, STANDBY_SUFFIX, SharedFile};
+use keybraid_config::{DELTAS_FILE, NetworkMap, NodeSettings, STANDBY_SUFFIX, SharedFile};
 use keybraid_model::Network;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
+use crate::transaction::is_set_aside;
 use crate::{Layout, files};
 
 const KUSTOMIZATION: &str = "kustomization.yaml";
@@ -23,6 +25,7 @@ const SERVICE: &str = "keybraid";
 const SIMULATOR: &str = "link-simulator";
 /// A StatefulSet's name goes into labels of 63 characters, with 11 more.
 const LONGEST_NAME: usize = 52;
+const ONE_REPLICA: &str = "\n  replicas: 1\n";
 const SECRET_BYTES: u64 = 1 << 20;
 
 /// A process that runs in the cluster, which its host's name shows.
@@ -76,13 +79,30 @@ pub fn place_in_pods(network: &mut Network, namespace: &str) -> Result<String> {
     Ok(host(SIMULATOR))
 }
 
+/// Its StatefulSet and its namespace.
+pub(crate) fn pod_named_by(host: &str) -> Option<[&str; 2]> {
+    let [pod, SERVICE, namespace, "svc", ..] = Vec::from_iter(host.split('.'))[..] else { return None };
+    Some([pod.strip_suffix("-0")?, namespace])
+}
+
 impl Pod {
     /// From a line of `bundles.tsv`.
     fn of(line: &str) -> Option<Self> {
         let [host, command, bundle] = Vec::from_iter(line.split('\t'))[..] else { return None };
-        let [pod, SERVICE, namespace, "svc", ..] = Vec::from_iter(host.split('.'))[..] else { return None };
-        let (name, namespace) = (pod.strip_suffix("-0")?.into(), namespace.into());
+        let [name, namespace] = pod_named_by(host)?.map(Into::into);
         Some(Self { name, namespace, is_node: command == "node", bundle: bundle.into() })
+    }
+
+    /// Another operator may have made or renewed the machine, and no backup has a storage key.
+    fn has_keys(&self, root: &Path) -> Result<bool> {
+        if !self.is_node {
+            return Ok(true);
+        }
+        let folder = root.join(&self.bundle);
+        let NodeSettings { key, storage_key, .. } =
+            files::parse(&folder.join("node.toml"), NodeSettings::parse)?;
+        let is_in_bundle = |path: &&PathBuf| path.is_relative() && keybraid_tls::uri_in(path).is_none();
+        Ok([key, storage_key].iter().filter(is_in_bundle).all(|path| folder.join(path).exists()))
     }
 
     /// Its Secret's generator, and its StatefulSet.
@@ -161,6 +181,7 @@ fn list(bundle: &Path, within: &Path, data: &Path, paths: &mut Vec<PathBuf>) -> 
         match path {
             _ if is_hidden
                 || path == data
+                || is_set_aside(&path)
                 || path == Path::new(DELTAS_FILE)
                 || path.extension().is_some_and(|it| it == "log") => {}
             _ if bundle.join(&path).is_dir() => list(bundle, &path, data, paths)?,
@@ -190,7 +211,7 @@ pub fn check_room_for_manifests(root: &Path) -> Result<()> {
 
 /// Returns how many pods there are.
 pub fn write_manifests(root: &Path) -> Result<usize> {
-    let pods = Vec::from_iter(files::read(&Layout::new(root)?.bundle_list())?.lines().filter_map(Pod::of));
+    let (layout, pods) = (Layout::new(root)?, pods_in(root)?);
     let (mut resources, mut generators, mut written) = (String::new(), String::new(), BTreeSet::new());
     let mut put = |name: String, text: String| {
         let path = root.join(FOLDER).join(&name);
@@ -200,25 +221,67 @@ pub fn write_manifests(root: &Path) -> Result<usize> {
     };
     files::create_folder(&root.join(FOLDER))?;
     for namespace in BTreeSet::from_iter(pods.iter().map(|pod| &pod.namespace)) {
-        put(
-            format!("{namespace}.yaml"),
-            fill(include_str!("shared.yaml"), [("NAMESPACE", namespace.clone())]),
-        )?;
+        let machines = pods.iter().filter(|pod| pod.is_node && pod.namespace == *namespace).count();
+        let fields =
+            [("NAMESPACE", namespace.clone()), ("MIN_AVAILABLE", machines.saturating_sub(1).to_string())];
+        put(format!("{namespace}.yaml"), fill(include_str!("shared.yaml"), fields))?;
     }
+    // Under approvals no directory has a machine's keys, and an overlay adds them.
+    let needs_approval =
+        LazyCell::new(|| files::read_json(&layout.map()).is_ok_and(|it: NetworkMap| it.approvals.is_some()));
+    let (earlier, mut newly_keyless) =
+        (fs::read_to_string(root.join(KUSTOMIZATION)).unwrap_or_default(), Vec::new());
     for pod in &pods {
         let (generator, stateful_set) = pod.manifests(root)?;
-        generators += &format!("  - {generator}\n");
+        if pod.has_keys(root)? || *needs_approval {
+            generators += &format!("  - {generator}\n");
+        } else {
+            let note = format!("  # None for {}, since {} lacks its keys.\n", pod.name, pod.bundle.display());
+            newly_keyless.extend((!earlier.contains(&note)).then_some(&*pod.name));
+            generators += &note;
+        }
         put(format!("{}.{}.yaml", pod.namespace, pod.name), stateful_set)?;
+    }
+    let present: Vec<_> = fs::read_dir(root.join(FOLDER))?.map(|it| Ok(it?.path())).collect::<Result<_>>()?;
+    for path in BTreeSet::from_iter(present).difference(&written).filter(|path| is_ours(path)) {
+        if let Some(name) = scale_to_nothing(path)? {
+            resources += &format!("  - {FOLDER}/{name}\n");
+        }
     }
     let fields = [("RESOURCES", resources), ("GENERATORS", generators)];
     update(&root.join(KUSTOMIZATION), &fill(include_str!("kustomization.yaml"), fields))?;
-    for entry in fs::read_dir(root.join(FOLDER))? {
-        let path = entry?.path();
-        if !written.contains(&path) && is_ours(&path) {
-            fs::remove_file(path)?;
-        }
+    if !newly_keyless.is_empty() {
+        tracing::warn!(
+            "this directory lacks the keys of {}, so its manifests leave each one's Secret as it is",
+            newly_keyless.join(", ")
+        );
     }
     Ok(pods.len())
+}
+
+pub(crate) fn has_pods(root: &Path) -> Result<bool> {
+    Ok(!pods_in(root)?.is_empty())
+}
+
+fn pods_in(root: &Path) -> Result<Vec<Pod>> {
+    Ok(files::read(&Layout::new(root)?.bundle_list())?.lines().filter_map(Pod::of).collect())
+}
+
+/// `kubectl apply` removes nothing, so a process that has left keeps its manifest, with no replica. Returns the file's
+/// name, unless it was a namespace's, which is removed.
+fn scale_to_nothing(path: &Path) -> Result<Option<String>> {
+    let (text, name) = (files::read(path)?, path.file_name().unwrap_or_default().to_string_lossy());
+    let [namespace, pod, "yaml"] = Vec::from_iter(name.split('.'))[..] else {
+        return Ok(fs::remove_file(path).map(|()| None)?);
+    };
+    if text.contains(ONE_REPLICA) {
+        files::replace(path, text.replace(ONE_REPLICA, "\n  replicas: 0\n"))?;
+        tracing::warn!(
+            "{pod} has left, so the next apply stops its pod. Then erase its keys: \
+             kubectl delete --namespace {namespace} secret/{pod} pvc/data-{pod}-0"
+        );
+    }
+    Ok(Some(name.into_owned()))
 }
 
 /// After a change to a directory that has manifests. The change stands even if they cannot follow it.

@@ -16,6 +16,7 @@ metadata:
   name: keybraid
   namespace: "${NAMESPACE}"
 spec:
-  maxUnavailable: 1
+  # A `maxUnavailable` would count from the pods that exist, and so forget one that has yet to be made again.
+  minAvailable: ${MIN_AVAILABLE}
   selector:
     matchLabels: { app.kubernetes.io/name: keybraid, app.kubernetes.io/component: node }
