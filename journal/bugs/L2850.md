@@ -23,3 +23,5 @@ Storing the age in the pledge was not taken. The standby would also need to know
 **Cost.** An idle stock replaces its ready keys 5% more often. An heir that cannot reach the destination for 30 s discards the ready keys that it inherited.
 
 **Test.** `crates/lab/sim/tests/scripted/distance/inherited.rs`. Each of its three fails without the fix.
+
+The first script that showed it now cannot be staged, since the heir refuses as its control did. The second holds.
