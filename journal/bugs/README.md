@@ -309,7 +309,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2590](L2590.md): while the far device is down for seconds, a link draws and drops the near one's whole store, uncounted
 - [L2850](L2850.md): after a takeover, an acknowledged key expires early, and its slave gets 400
 - [L2856](L2856.md) (**open**): `retire-node` loses a key within a silent node, if its one neighbour is back on a very recent copy
-- [L2870](L2870.md) (**open**): applying the Kubernetes manifests takes running pods' keys away, so they cannot start again
+- [L2870](L2870.md): applying the Kubernetes manifests takes running pods' keys away, so they cannot start again
 - [L2872](L2872.md): Python's `close` finishes a key that a cancelled collection never returned
 
 ## A revocation does not hold, or one caller stops a node
@@ -421,7 +421,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1746](A1746.md): a stopped gateway retires with voids owed, after a `restrict`
 - [A1960](A1960.md): a machine whose key's token is away heard of no revocation, and served revoked applications over open connections
 - [A2200](A2200.md): a revoked application gets a key as a cut heals
-- [A2592](A2592.md) (**open**): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
+- [A2449](A2449.md): a slave abroad can collect a key again after its master's revocation
+- [A2592](A2592.md): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
 - [A2873](A2873.md): the Java client takes keys from servers whose certificates the Rust client refuses
 
 ## Wrong answers
@@ -656,22 +657,22 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2320](W2320.md): the search sent a moved slave's call to a copy whose daemon would not admit it
 - [W2321](W2321.md) (**open**): a retry can get new keys after both applications have moved off a dead node
 - [W2500](W2500.md): a master that moves away and back within 3 s of a refused call gets a lower ID
-- [W2501](W2501.md) (**open**): after one old or lost disk, a retry gets a second key although the recorder has its token
+- [W2501](W2501.md): after one old or lost disk, a retry gets a second key although the recorder has its token
 - [W2571](W2571.md): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
 - [W2598](W2598.md) (**open**): a peer's key is taken under an ID that one of our own pairs has, so one ID goes to two pairs
-- [W2600](W2600.md) (**open**): a void of all is answered `voided` while all but the latest 1,024 keys can still be collected
+- [W2600](W2600.md): a void of all is answered `voided` while all but the latest 1,024 keys can still be collected
 - [W2621](W2621.md) (**open**): `explain` says that nothing was wrong in a period when the pair was refused at a node that it has since left
 - [W2622](W2622.md) (**open**): an application whose certificate has expired gets no keys, and `explain`, `doctor` and `status` say that all is well
 - [W2623](W2623.md) (**open**): `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
 - [W2624](W2624.md): for a read-only bundle, a second `storage-key --no-wait` exits with 0 and makes no new key
-- [W2625](W2625.md) (**open**): a restored directory has no Kubernetes manifests, and no later change writes them
+- [W2625](W2625.md): a restored directory has no Kubernetes manifests, and no later change writes them
 - [W2741](W2741.md) (**open**): in a pod, a node whose sync has failed is restarted on the same disk, and `status` is clean
 - [W2760](W2760.md) (**open**): `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
 - [W2761](W2761.md) (**open**): ten seconds of 401s page the operator nearly a minute after they have ended
 - [W2762](W2762.md) (**open**): after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
 - [W2763](W2763.md) (**open**): a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
 - [W2851](W2851.md) (**open**): a retry gets a second key after the new home's lifetime, while the first still waits
-- [W2854](W2854.md) (**open**): W2501 also gives a second key to a retry within a site that has a recovery node
+- [W2854](W2854.md): W2501 also gives a second key to a retry within a site that has a recovery node
 - [W2855](W2855.md): W2500's falling ID also comes with far keepers, and with `evacuate --back`
 - [W2874](W2874.md) (**open**): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
 - [W2876](W2876.md) (**open**): `node --check` and `doctor` pass a storage key that does not open the data
@@ -884,6 +885,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2220](S2220.md): SIGTERM while the standby was held up stopped the site
 - [S2272](S2272.md) (**open**): tokens wait if a master's emptied former home and its new one's disk are lost
 - [S2300](S2300.md): a stream of changes can hold up `admin` for minutes in a large network
+- [S2415](S2415.md): when thousands of callers reconnect together, calls hang at the door
 - [S2417](S2417.md) (**open**): one short stall of the standby, and then a kill, stops the site
 - [S2418](S2418.md) (**open**): a cut that reaches the partner first stops the site, even before the machine dies
 - [S2560](S2560.md): one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
@@ -900,16 +902,16 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2629](S2629.md): once a lost site is retired, moving either application stops retries for its keys within the site
 - [S2650](S2650.md) (**open**): a recovery node is accepted for a site that can never be recovered, and nothing says so
 - [S2700](S2700.md) (**open**): calls hang for seconds in a takeover by a machine that restarted 3 s before
-- [S2730](S2730.md) (**open**): the disruption budget lets a site's second machine be evicted while its first has no pod
+- [S2730](S2730.md): the disruption budget lets a site's second machine be evicted while its first has no pod
 - [S2731](S2731.md) (**open**): eight calls that an outage has left waiting keep a machine from its token after that is back
 - [S2732](S2732.md) (**open**): after one failed `C_Finalize`, a machine never initialises its token's module again
 - [S2733](S2733.md) (**open**): a machine whose token takes 400 ms or more for a signature does not rejoin after a restart
-- [S2735](S2735.md) (**open**): a removed machine's pod stays in the cluster and spends the disruption budget, so no other pod can be evicted
+- [S2735](S2735.md): a removed machine's pod stays in the cluster and spends the disruption budget, so no other pod can be evicted
 - [S2736](S2736.md): each command leaves its session open in the token, so a shell loop uses up a small HSM's sessions
 - [S2738](S2738.md) (**open**): a Python client with a wrong key label ends its program's own sessions with the token
 - [S2739](S2739.md) (**open**): the package's upgrade fails if a tunnel agent's PIN is a systemd credential
 - [S2740](S2740.md) (**open**): after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
-- [S2821](S2821.md) (**open**): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
+- [S2821](S2821.md): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
 - [S2822](S2822.md) (**open**): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
 
 ## Not served in 200 ms, or not refused at once
@@ -989,7 +991,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P380](P380.md): far pairs were refused while a map without areas spread
 - [P410](P410.md) (**open**): on slow disks, a flood of large calls makes critical ones miss
 - [P420](P420.md): a restarted node's first refusals were late
-- [P460](P460.md) (**open**): past a machine's rate of handshakes, new callers wait with no refusal
+- [P460](P460.md): past a machine's rate of handshakes, new callers wait with no refusal
 - [P530](P530.md) (**open**): a gateway refuses calls once syncs take over 20 ms
 - [P531](P531.md) (**open**): slow disks and lossy lines get some calls refused
 - [P550](P550.md): at 97.5% of the bound, up to 0.17% of rekeys are missed
@@ -1040,24 +1042,24 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2563](P2563.md): one dead handshake shuts the Java client out of a healthy node for 10 s
 - [P2569](P2569.md): a caller that no `[[inbound]]` lists waits 15 s, and the called proxy logs nothing
 - [P2570](P2570.md): a shared Java client fails a call after its kept connections die, since it retries on another dead one
-- [P2591](P2591.md) (**open**): a master's extension of 2,026 to 2,048 bytes gets `peer_unreachable` for ever between two Keybraid networks
-- [P2593](P2593.md) (**open**): revoking one application stops all other pairs across its gateway for seconds, and again every 9 s while voids are owed
-- [P2596](P2596.md) (**open**): when about 130 pairs' far node is down, healthy pairs from the same node are refused too
-- [P2597](P2597.md) (**open**): a revocation's voids spend all of another Keybraid's lower `max_keys_per_s`, so other pairs miss most rekeys
+- [P2591](P2591.md): a master's extension of 2,026 to 2,048 bytes gets `peer_unreachable` for ever between two Keybraid networks
+- [P2593](P2593.md): revoking one application stops all other pairs across its gateway for seconds, and again every 9 s while voids are owed
+- [P2596](P2596.md): when about 130 pairs' far node is down, healthy pairs from the same node are refused too
+- [P2597](P2597.md): a revocation's voids spend all of another Keybraid's lower `max_keys_per_s`, so other pairs miss most rekeys
 - [P2601](P2601.md) (**open**): across a gateway, a busy pair's retry is refused after seconds, not after a minute
 - [P2628](P2628.md) (**open**): while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
 - [P2630](P2630.md) (**open**): a machine whose token is away passes `/servingz`, so the balancer sends it every new connection and each one fails
 - [P2670](P2670.md) (**open**): the project's client asks an overloaded node seven times in a second, so an overload serves almost no normal pair
 - [P2734](P2734.md): when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
 - [P2737](P2737.md) (**open**): three common kinds of key in a token are refused, with only a PKCS#11 code
-- [P2790](P2790.md): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
-- [P2791](P2791.md): refusals go on for up to 40 s after a rush, on steady links with 12% to spare
-- [P2792](P2792.md): a bulk pair is refused while a longer path has key that nobody wants
-- [P2793](P2793.md): in a shortage, a modest pair with large keys loses a third or more of them
-- [P2794](P2794.md): altering frames on two links by turns stops a site, although one is always clean
-- [P2795](P2795.md): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
-- [P2796](P2796.md): bulk is refused at 90% of the bound, although every link holds two minutes of key
-- [P2820](P2820.md) (**open**): when a backlog is revoked or expires at once, all other pairs at its site stop for seconds
+- [P2790](P2790.md) (**open**): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
+- [P2791](P2791.md) (**open**): refusals go on for up to 40 s after a rush, on steady links with 12% to spare
+- [P2792](P2792.md) (**open**): a bulk pair is refused while a longer path has key that nobody wants
+- [P2793](P2793.md) (**open**): in a shortage, a modest pair with large keys loses a third or more of them
+- [P2794](P2794.md) (**open**): altering frames on two links by turns stops a site, although one is always clean
+- [P2795](P2795.md) (**open**): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
+- [P2796](P2796.md) (**open**): bulk is refused at 90% of the bound, although every link holds two minutes of key
+- [P2820](P2820.md): when a backlog is revoked or expires at once, all other pairs at its site stop for seconds
 - [P2823](P2823.md) (**open**): a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
 - [P2877](P2877.md) (**open**): a wrapped `second-mask.key` in the directory makes its node refuse each change of the map
 
