@@ -1,7 +1,5 @@
 # P2823: a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing backlogs.
 
 **Promise:** SVC1, DSK38, and exit code 2: "nothing changed".
@@ -16,6 +14,8 @@ It showed for 6 of 6 commands, on two or three cores, with longest gaps from 0.8
 
 **Cause** (read, not profiled). `Event::Holdings` (`node/src/engine/mod.rs`) runs `Ledger::holdings` and `Machine::custody` in one turn. They unpack every key, and decode every recorded deed. The partner takes that for a stall, as in S1820. `check_nothing_is_only_here` (`departures/only_copies.rs`) repeats the question for 10 s, so each successor stalls too.
 
-**Fix.** Count in steps, or keep tallies, and compute `custody` only when it is asked for.
+**Fix.** Each stock's counts are kept as its keys change, so most answers look at no key. Wraps and deeds are counted in steps of about a millisecond, with three times as long between them. The count misses nothing that was there throughout, and starts again if the machine's role changes. The repeated question asks for no deeds.
 
-**Test.** `bugs/cases/p2823_refused_removal_stalls_other_sites.py`.
+**Cost.** A count of deeds takes four times as long, so the operator waits up to two minutes for it, after one short call that shows the machine to be answering.
+
+**Tests.** `a_backlog_is_counted_in_short_steps_and_whole_although_the_node_serves_between_them` in `crates/lab/sim/tests/scripted/backlogs.rs`. It replaces the script.

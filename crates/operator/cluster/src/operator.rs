@@ -26,6 +26,7 @@ use crate::{IdentityFiles, Layout, Placement, files, lookup, transaction};
 
 /// A paused node accepts a connection and then says nothing.
 pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(5);
+const LONG_CALL_LIMIT: Duration = Duration::from_secs(120);
 /// A first call takes three round trips, so this many ask a continent in a few seconds.
 pub const NODES_AT_ONCE: usize = 1024;
 
@@ -226,10 +227,20 @@ impl Operator {
 
     /// A request to the admin API, on a connection that is kept. Only a success is `Ok`.
     pub async fn call_machine(&self, machine: MachineId, request: &Request) -> Result<Reply> {
+        self.call_within(CALL_LIMIT, machine, request).await
+    }
+
+    /// For a request that takes as long as a backlog is large. A machine that is silent is still given up as soon.
+    pub(crate) async fn call_patiently(&self, machine: MachineId, request: &Request) -> Result<Reply> {
+        self.call_machine(machine, &Request::get(HEALTH_PATH)).await?;
+        self.call_within(LONG_CALL_LIMIT, machine, request).await
+    }
+
+    async fn call_within(&self, limit: Duration, machine: MachineId, request: &Request) -> Result<Reply> {
         let exchange = async {
             let connection = self.machines.get(&machine).context("it is not in service")?;
             let send = async { connection.lock().await.send(request).await };
-            let reply = tokio::time::timeout(CALL_LIMIT, send).await.ok().context("no answer")??;
+            let reply = tokio::time::timeout(limit, send).await.ok().context("no answer")??;
             reply.success()?;
             anyhow::Ok(reply)
         };

@@ -68,6 +68,8 @@ pub const IN_FORCE_PATH: &str = "/admin/v1/in-force";
 pub const WHEREABOUTS_PATH: &str = "/admin/v1/whereabouts";
 /// `GET`: [`Holdings`].
 pub const HOLDINGS_PATH: &str = "/admin/v1/holdings";
+/// The query of a caller that needs no [`custody`](Holdings::custody), for which every deed must be read.
+pub const STOCKS_ONLY: &str = "stocks-only";
 /// `GET`, like the next two, also on `monitor_listen`: Prometheus text.
 pub const METRICS_PATH: &str = "/metrics";
 /// 200 while the node runs.
@@ -125,7 +127,7 @@ pub struct Holdings {
     pub is_leaving: bool,
     /// It has calls to answer still.
     pub has_calls: bool,
-    /// `None` from release 0.3.0, which cannot say.
+    /// `None` from release 0.3.0, which cannot say, and for [`STOCKS_ONLY`].
     pub custody: Option<keybraid_core::Custody>,
 }
 

@@ -3,7 +3,7 @@
 mod bystanders;
 
 use keybraid_core::wire::{DepositMessage, Message, Packet, ReclaimMessage};
-use keybraid_core::{Micros, SECOND, Served};
+use keybraid_core::{Custody, Holding, Micros, NodeId, SECOND, Served};
 use keybraid_model::{Conditions, Place};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, DiskFate, Fault, Which};
@@ -161,4 +161,41 @@ fn a_hand_over_loses_none_of_thousands_of_ready_keys() {
     assert!(ready(&net) >= before, "{} of {before} bytes are left", ready(&net));
     assert_eq!(net.status(A).uncollected_keys, uncollected);
     net.rekey_for(SECOND, &pair);
+}
+
+/// Returns how many steps it took.
+fn take_census(net: &mut Net, node: NodeId, with_custody: bool) -> (usize, Vec<Holding>, Option<Custody>) {
+    let mut census = net.world().machine(node.into()).unwrap().begin_census(with_custody);
+    for steps in 1.. {
+        if let Some((holdings, custody)) = net.world().machine(node.into()).unwrap().count(&mut census) {
+            return (steps, holdings.unwrap(), custody);
+        }
+        net.rekey(&Pair::new(2, A, B));
+    }
+    unreachable!()
+}
+
+/// P2823.
+#[test]
+fn a_backlog_is_counted_in_short_steps_and_whole_although_the_node_serves_between_them() {
+    let mut net = rich();
+    leave_backlog(&mut net, &Pair::a_to_b(), 0.0);
+    for node in [A, B] {
+        let (steps, holdings, custody) = take_census(&mut net, node, false);
+        assert_eq!((steps, holdings.iter().map(|it| it.issued).sum()), (1, 9600u64));
+        assert!(custody.is_none());
+    }
+
+    leave_backlog(&mut net, &Pair::new(1, A, A).with(|it| it.revoked = [0, 1]), 0.0);
+    let (steps, holdings, _) = take_census(&mut net, A, false);
+    let own = holdings.iter().find(|it| it.destination == A).unwrap();
+    assert!(steps >= 9600 / 512, "it took {steps} steps");
+    assert_eq!((own.issued, own.unwrapped, holdings.iter().map(|it| it.pads).sum()), (9600, 0, 2 * 9600u64));
+
+    let recorder = net.recorder(A).unwrap();
+    let (steps, _, custody) = take_census(&mut net, recorder, true);
+    let recorded = custody.unwrap().deeds.into_iter().filter(|(kind, _)| kind.is_recorded);
+    assert!(steps >= 2 * 9600 / 1024, "it took {steps} steps");
+    // The rekeys between its steps have no tokens.
+    assert_eq!(recorded.map(|(_, tally)| tally.count).sum::<u64>(), 2 * 9600);
 }

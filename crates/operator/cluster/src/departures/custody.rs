@@ -20,7 +20,7 @@ struct Answers(BTreeMap<MachineId, (Custody, bool)>);
 impl Answers {
     async fn gather(operator: &Operator) -> Self {
         let ask = async |machine| {
-            let held = operator.holdings(machine).await.ok()?;
+            let held = operator.holdings_and_custody(machine).await.ok()?;
             Some((machine, (held.custody?, held.stocks.is_some())))
         };
         let all: Vec<_> =
@@ -155,7 +155,7 @@ impl Departure {
         deployment: &Deployment,
         all: &Departures,
     ) -> Result<()> {
-        let recorded = match self.former.holdings(self.machine).await?.custody {
+        let recorded = match self.former.holdings_and_custody(self.machine).await?.custody {
             Some(custody) => {
                 custody.deeds.iter().filter(|it| it.0.is_recorded).map(|it| it.0.source).collect()
             }

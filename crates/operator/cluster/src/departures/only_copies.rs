@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use keybraid_config::NetworkMap;
-use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
+use keybraid_config::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH, STOCKS_ONLY};
 use keybraid_core::{Holding, MachineId, NodeId, Role};
 use keybraid_etsi::Request;
 use tokio::time::{Instant, sleep};
@@ -305,8 +305,15 @@ impl Operator {
         answers.into_iter().flatten().find_map(|it| Some((it.stocks?, it.is_leaving)))
     }
 
-    pub(super) async fn holdings(&self, machine: MachineId) -> Result<Holdings> {
-        Ok(self.call_machine(machine, &Request::get(HOLDINGS_PATH)).await?.json()?)
+    async fn holdings(&self, machine: MachineId) -> Result<Holdings> {
+        Ok(self
+            .call_patiently(machine, &Request::get(&format!("{HOLDINGS_PATH}?{STOCKS_ONLY}")))
+            .await?
+            .json()?)
+    }
+
+    pub(super) async fn holdings_and_custody(&self, machine: MachineId) -> Result<Holdings> {
+        Ok(self.call_patiently(machine, &Request::get(HOLDINGS_PATH)).await?.json()?)
     }
 
     pub(super) async fn leave(&self, machine: MachineId, leaves: bool) -> Result<()> {

@@ -3,12 +3,39 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Stocks;
+use super::context::Common;
 use super::end::End;
+use super::ledger::Wraps;
 use crate::env::Env;
-use crate::{AlarmKind, AlarmSubject, Holding, Micros, NodeId, SECOND};
+use crate::wire::{Place, StockId};
+use crate::{AlarmKind, AlarmSubject, Holding, KeyId, Micros, NodeId, SECOND};
 
 /// After any crash a few keys that were being bound are sent again, well within this long.
 const ALARM_AFTER: Micros = 2 * SECOND;
+
+/// That takes about a millisecond.
+const WRAPS_PER_STEP: usize = 512;
+
+/// A count of the holdings that is under way.
+#[derive(Default)]
+pub(crate) struct KeyCount {
+    next: Next,
+    own: BTreeMap<StockId, Wraps>,
+    inherited: BTreeMap<StockId, Wraps>,
+}
+
+/// Where that goes on: among lost nodes' deeds, and then among the keys within this node.
+#[derive(Clone, Copy)]
+enum Next {
+    Estates(KeyId),
+    Own(Option<Place>),
+}
+
+impl Default for Next {
+    fn default() -> Self {
+        Self::Estates(KeyId::default())
+    }
+}
 
 /// Since when keys shared with each node have had one copy.
 pub(super) type OneCopySince = BTreeMap<NodeId, Micros>;
@@ -20,8 +47,22 @@ impl Stocks {
         peers.filter(|peer| !env.is_retired(*peer)).collect()
     }
 
-    /// It looks at every key.
-    pub fn holdings(&self, env: &Env) -> Vec<Holding> {
+    /// Takes a step of the count, and returns its outcome after the last. It misses no key that was here throughout.
+    pub fn count_holdings(&self, env: &Env, count: &mut KeyCount) -> Option<Vec<Holding>> {
+        let Common { ledger, estates, .. } = &self.common;
+        if let Next::Estates(from) = count.next {
+            count.next = estates
+                .count_wraps(env, from, WRAPS_PER_STEP, &mut count.inherited)
+                .map_or(Next::Own(None), Next::Estates);
+        }
+        let Next::Own(last) = count.next else { return None };
+        if last.is_none() {
+            ledger.count_parked_wraps(&mut count.own);
+        }
+        if let last @ Some(_) = ledger.count_wraps(env, last, WRAPS_PER_STEP, &mut count.own) {
+            count.next = Next::Own(last);
+            return None;
+        }
         let holding = |(stock, counts)| {
             let end = self.table.get(stock);
             let end = end.filter(|end| end.ledger_sync.is_in_step() && !self.owes(end) && !self.waits(end));
@@ -30,7 +71,8 @@ impl Stocks {
             in_step.iter_mut().for_each(|runs| runs.sort());
             Holding { in_step, ..counts }
         };
-        self.common.ledger.holdings(env).map(holding).chain(self.common.estates.holdings(env)).collect()
+        let inherited = count.inherited.iter().map(|(stock, wraps)| wraps.holding_of(*stock));
+        Some(ledger.holdings(env, &count.own).map(holding).chain(inherited).collect())
     }
 
     fn owes(&self, End { shared, ledger_sync, .. }: &End) -> bool {

@@ -8,8 +8,8 @@ use keybraid_config::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AWAITED_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH,
     CertificatesReport, DELTAS_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HEARS_PATH, HOLDINGS_PATH,
     IN_FORCE_PATH, LEAVE_PATH, METRICS_PATH, ORDER_PATH, PIECE_PATH, READY_PATH, RELEASE_PATH, Release,
-    SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, SYNCED_PATH, TAKE_OVER_PATH, TESTIMONY_PATH,
-    THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload, WHEREABOUTS_PATH,
+    SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOCKS_ONLY, STOP_PATH, SYNCED_PATH, TAKE_OVER_PATH,
+    TESTIMONY_PATH, THAW_PATH, Thaw, UPLOAD_PATH, Update, Upload, WHEREABOUTS_PATH,
 };
 use keybraid_config::{Act, Loaded, Order, Refused, SharedFile, Vouched};
 use keybraid_core::MachineId;
@@ -185,7 +185,8 @@ impl Api {
                 Ok(response::json(StatusCode::OK, &id))
             }
             (&Method::GET, HOLDINGS_PATH) => {
-                let held = self.engine.holdings().await.ok_or_else(|| failed("the node is stopping"))?;
+                let held = self.engine.holdings(request.query() != STOCKS_ONLY).await;
+                let held = held.ok_or_else(|| failed("the node is stopping"))?;
                 Ok(response::json(StatusCode::OK, &held))
             }
             (&Method::POST, STOP_PATH) if config.machines.side == Side::Second => {

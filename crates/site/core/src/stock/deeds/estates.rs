@@ -16,9 +16,10 @@ use crate::journal::{self, Pending, Record};
 use crate::masks::MaskName;
 use crate::names::Incarnation;
 use crate::planted::{self, Bug};
+use crate::stock::ledger::Wraps;
 use crate::stock::local::keepers::PADS;
 use crate::wire::{Deed, KeyClaim, Place};
-use crate::{Holding, KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
+use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
 
 const DEEDS_PER_STEP: usize = 4096;
 /// How long after one pass the holders are again asked for the fate of every key.
@@ -193,27 +194,24 @@ impl Estates {
         Some(text)
     }
 
-    /// The keys that are wrapped for this node, and their pads.
-    pub fn holdings(&self, env: &Env) -> impl Iterator<Item = Holding> {
-        let mut counts = BTreeMap::<StockId, (u64, u64)>::new();
-        for (stock, deed) in
-            self.deeds.values().filter(|(_, it)| it.heir().is_some_and(|it| it.node == env.me()))
-        {
-            counts.entry(*stock).or_default().0 += 1;
-            for (stock, _) in deed.facts.wrap.iter().flat_map(|wrap| &wrap.pads) {
-                counts.entry(*stock).or_default().1 += 1;
+    /// Counts the keys that are wrapped for this node, and their pads, among up to `most` deeds. Returns where to go on.
+    pub fn count_wraps(
+        &self,
+        env: &Env,
+        from: KeyId,
+        most: usize,
+        counts: &mut BTreeMap<StockId, Wraps>,
+    ) -> Option<KeyId> {
+        let mut rest = self.deeds.range(from..);
+        for (_, (stock, deed)) in rest.by_ref().take(most) {
+            if deed.heir().is_some_and(|it| it.node == env.me()) {
+                counts.entry(*stock).or_default().issued += 1;
+                for (stock, _) in deed.facts.wrap.iter().flat_map(|wrap| &wrap.pads) {
+                    counts.entry(*stock).or_default().pads += 1;
+                }
             }
         }
-        counts.into_iter().map(|(StockId { source, destination, grade }, (issued, pads))| Holding {
-            source,
-            destination,
-            grade,
-            issued,
-            pads,
-            unclaimed: 0,
-            unwrapped: 0,
-            in_step: None,
-        })
+        rest.next().map(|(id, _)| *id)
     }
 
     pub fn of_call(&self, call: (RetryToken, Revoked)) -> impl Iterator<Item = &(StockId, Deed)> {

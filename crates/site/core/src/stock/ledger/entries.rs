@@ -47,6 +47,9 @@ pub(crate) struct Tally {
     pub missing: usize,
     /// Those that it has the bytes of.
     pub whole: usize,
+    /// Of those, how many their source may have issued, and how many a destination knows to be issued.
+    pub whole_and_issued: usize,
+    pub whole_and_claimed: usize,
 }
 
 impl Tally {
@@ -54,7 +57,12 @@ impl Tally {
         self.issued = by(self.issued, held.may_be_issued().into());
         self.uncollected = by(self.uncollected, held.is_uncollected().into());
         self.missing = by(self.missing, held.stored.is_lost().into());
-        self.whole = by(self.whole, held.stored.key.is_some().into());
+        if held.stored.key.is_some() {
+            let is_claimed = held.stored.issued.is_some() || held.stored.stage.is_handed_over();
+            self.whole = by(self.whole, 1);
+            self.whole_and_issued = by(self.whole_and_issued, held.may_be_issued().into());
+            self.whole_and_claimed = by(self.whole_and_claimed, is_claimed.into());
+        }
     }
 }
 

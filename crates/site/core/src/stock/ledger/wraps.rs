@@ -267,12 +267,6 @@ impl Ledger {
         self.pads.get(&pad).copied()
     }
 
-    /// Whether some key's present wrap has it.
-    pub(super) fn is_needed_pad(&self, env: &Env, pad: Place) -> bool {
-        let key = self.wrapped_under(pad).and_then(|id| Some((StockId::holding(id, env.me())?, id)));
-        key.is_some_and(|key| self.pads_of(key).contains(&pad))
-    }
-
     /// Marks the pads of a key that is held, and whose wrap is believed.
     pub(super) fn claim_pads(&mut self, own: StockId, untagged: KeyId) {
         let Some(HeldKey { stored, .. }) = self.get(own, untagged) else { return };
