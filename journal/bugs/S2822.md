@@ -1,7 +1,5 @@
 # S2822: a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing backlogs.
 
 **Promise:** DSK6, DSK7, and "A standby needs the same size as its partner" (`docs/production.md`).
@@ -18,6 +16,8 @@ With room to spare, the excess stays. Beside a partner with 1,367 MB of memory a
 
 **Cause** (read; sizes measured). `Disk::replace` (`core/src/machine/replication/disk.rs`) makes the whole copy one commit. So it is sealed whole into one journal, and read back whole to be folded. `MAX_JOURNAL_BYTES` (`store/src/folder.rs`) does not bound one commit, and `Journal::wipe` never shortens the file.
 
-**Fix.** Store the copy in parts, behind a record that marks the disk as unfinished. Cut a wiped journal back to a usual size.
+**Fix.** The records of a copy that the disk lacks are stored in commits of 8 MiB, and the store folds each before it takes the next. Each has a mark that lists its records. The last commit has the rest of the copy and removes the marks, and a start that finds any erases what they list. So a crash still leaves the disk as it was, or with the whole copy. A wiped journal of over 32 MiB is cut back.
 
-**Test.** `bugs/cases/s2822_copy_needs_twice_the_disk.py`.
+**Cost.** There is one new kind of record, which is on a disk only during such a copy. If the machine dies then and goes back to 0.5.0, that starts no node until it has had another copy. A standby that returns with an old backlog still holds that and the new one until the last commit.
+
+**Tests.** `a_standby_stores_a_large_copy_in_parts_and_is_as_it_was_if_it_dies_between_them` in `crates/lab/sim/tests/scripted/backlogs.rs`, and `large_commits_do_not_gather_in_the_journals_and_none_leaves_them_long` in `crates/site/store/src/tests.rs`. They replace the script.

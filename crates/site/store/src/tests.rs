@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 
-use keybraid_core::{RecordKey, Secret};
+use keybraid_core::{LARGE_COMMIT_BYTES, RecordKey, Secret};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_bytes::Bytes;
@@ -16,7 +16,7 @@ use tempfile::tempdir;
 use crate::audit::{Encoded, Event, GapCause, rows, table};
 use crate::carve::Carving;
 use crate::folder::{DATABASE, Folder, JOURNALS};
-use crate::journal::FIRST_COMMIT_AT;
+use crate::journal::{FIRST_COMMIT_AT, LONGEST_KEPT};
 use crate::migrate::{STEPS, Step};
 use crate::reserve::RESERVE;
 use crate::seal::{self, Keys, Sealer};
@@ -544,4 +544,25 @@ fn a_crash_is_a_gap_only_if_an_earlier_release_had_it() {
             matches!(findings[..], [crate::audit::Finding::Restarted { lists_doubt, .. }] if lists_doubt != is_gap)
         );
     }
+}
+
+/// S2822.
+#[test]
+fn large_commits_do_not_gather_in_the_journals_and_none_leaves_them_long() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    let longest =
+        || JOURNALS.map(|name| fs::metadata(dir.path().join(name)).unwrap().len()).into_iter().max();
+    let commit = |number: u8, bytes: usize| {
+        let record =
+            |index: usize| (vec![number, (index >> 8) as u8, index as u8], Some(Secret::zeroed(64 << 10)));
+        folder.commit(&Vec::from_iter((0..bytes >> 16).map(record)), vec![]).unwrap();
+    };
+    (0..3).for_each(|number| commit(number, LARGE_COMMIT_BYTES));
+    assert!(longest() < Some(2 * LARGE_COMMIT_BYTES as u64));
+    commit(3, LONGEST_KEPT as usize);
+    assert!(longest() <= Some(LONGEST_KEPT));
+    put(&folder, b"later", b"value").unwrap();
+    drop(folder);
+    assert_eq!(keys(dir.path()).unwrap().len(), ((3 * LARGE_COMMIT_BYTES + LONGEST_KEPT as usize) >> 16) + 1);
 }

@@ -3,7 +3,9 @@
 mod bystanders;
 
 use keybraid_core::wire::{DepositMessage, Message, Packet, ReclaimMessage};
-use keybraid_core::{Custody, Holding, Micros, NodeId, SECOND, Served};
+use keybraid_core::{
+    Custody, Holding, LARGE_COMMIT_BYTES, MachineId, Micros, NodeId, SECOND, Secret, Served,
+};
 use keybraid_model::{Conditions, Place};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, DiskFate, Fault, Which};
@@ -198,4 +200,58 @@ fn a_backlog_is_counted_in_short_steps_and_whole_although_the_node_serves_betwee
     assert!(steps >= 2 * 9600 / 1024, "it took {steps} steps");
     // The rekeys between its steps have no tokens.
     assert_eq!(recorded.map(|(_, tally)| tally.count).sum::<u64>(), 2 * 9600);
+}
+
+/// S2822.
+#[test]
+fn a_standby_stores_a_large_copy_in_parts_and_is_as_it_was_if_it_dies_between_them() {
+    [false, true].into_iter().for_each(copy_in_parts);
+}
+
+fn copy_in_parts(has_old_disk: bool) {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 20_000.0))));
+    EVERY_NODE.iter().for_each(|node| net.world().reconfigure(*node, |config| config.limits.reserve_s = 1));
+    net.wait(3 * SECOND);
+    let pair = Pair::a_to_b().with(|it| (it.count, it.key_bytes) = (128, 1024));
+    let absence = has_old_disk.then(|| {
+        net.world().add_standby(A);
+        net.wait(3 * SECOND);
+        net.ask(&pair).unwrap();
+        let absence = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
+        net.wait(3 * SECOND);
+        absence
+    });
+    let batches = Vec::from_iter((0..75).map(|_| {
+        net.wait(SECOND / 10);
+        net.sent.clear();
+        net.ask(&pair).unwrap()
+    }));
+    let standby = MachineId::first(A).partner();
+    let stored = |net: &mut Net| net.world().machine_disk(standby).values().map(Secret::len).sum::<usize>();
+    let before = if has_old_disk { stored(&mut net) } else { 0 };
+    let await_part = |net: &mut Net| {
+        let deadline = net.now() + 20 * SECOND;
+        while stored(net) < before + LARGE_COMMIT_BYTES {
+            assert!(net.now() < deadline, "no part was stored");
+            net.wait(100);
+        }
+        assert!(stored(net) < before + LARGE_COMMIT_BYTES * 9 / 8);
+    };
+    match absence {
+        Some(absence) => net.end(absence),
+        None => net.world().add_standby(A),
+    }
+    await_part(&mut net);
+    let down = net.begin(Fault::Kill(A, Crash::default()).at(Which::Standby));
+    let pause = net.begin(Fault::Pause(A).at(Which::Active));
+    net.end(down);
+    net.within(SECOND, |net| stored(net).abs_diff(before) < 1 << 14);
+    net.end(pause);
+    await_part(&mut net);
+    net.within(20 * SECOND, |net| net.world().machine(A.into()).unwrap().status().machine.covered);
+    net.begin(Fault::Kill(A, Crash::default()).at(Which::Active));
+    net.wait(SECOND);
+    net.restart(&[B], DiskFate::Empty);
+    net.wait(3 * SECOND);
+    [0, 74].into_iter().for_each(|batch| _ = net.collect_within(10 * SECOND, &pair, &batches[batch]));
 }

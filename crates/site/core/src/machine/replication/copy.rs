@@ -1,10 +1,12 @@
 //! A copy of the partner's disk, as it arrives. Each part is compared with this disk at once, and only what differs is kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::sync::Arc;
 
-use crate::journal::Records;
-use crate::{RecordKey, Secret};
+use crate::encoding::encode_secret;
+use crate::journal::{self, Record, Records};
+use crate::{Batch, DamagedRecord, LARGE_COMMIT_BYTES, RecordKey, Secret};
 
 /// The writes that would make this disk the same as the partner's.
 pub(in crate::machine) type Changes = BTreeMap<RecordKey, Option<Secret>>;
@@ -62,6 +64,76 @@ impl Incoming {
             true => _ = self.changes.remove(&name),
             false => _ = self.changes.insert(name, value),
         }
+    }
+}
+
+/// The new records of a large copy, on their way to the disk.
+///
+/// As one commit they would be in the journal and the database at once, and several times in memory. So they are stored in
+/// parts, each with a [mark](Record::UnfinishedCopy). The commit with the rest of the copy removes the marks.
+pub(in crate::machine) struct Parts {
+    /// What was written before the copy.
+    pub before: Batch,
+    parts: VecDeque<Vec<(RecordKey, Arc<Secret>)>>,
+    taken: u32,
+}
+
+impl Parts {
+    /// Moves them from `changes` into `records`, unless they are few. Also has `changes` remove the marks.
+    pub fn split_off(changes: &mut Changes, records: &mut Records) -> Option<Self> {
+        // A watermark ends the keys that have been overwritten.
+        let is_new = |name: &RecordKey| {
+            !records.contains_key(name) && !matches!(journal::decode(name), Some(Record::Watermark(_)))
+        };
+        let sizes =
+            changes.iter().filter(|(name, _)| is_new(name)).flat_map(|(_, value)| value).map(Secret::len);
+        if sizes.sum::<usize>() <= LARGE_COMMIT_BYTES {
+            return None;
+        }
+        let (mut parts, mut bytes) = (VecDeque::<Vec<_>>::new(), LARGE_COMMIT_BYTES);
+        for (name, value) in changes.extract_if(.., |name, _| is_new(name)) {
+            let Some(value) = value else { continue };
+            if bytes >= LARGE_COMMIT_BYTES {
+                parts.push_back(Vec::new());
+                bytes = 0;
+            }
+            bytes += name.len() + value.len();
+            parts.back_mut()?.push((name, Arc::new(value)));
+        }
+        records.extend(parts.iter().flatten().cloned());
+        changes.extend((0..parts.len() as u32).map(|part| (Record::UnfinishedCopy(part).key(), None)));
+        Some(Self { before: Batch::default(), parts, taken: 0 })
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &RecordKey> {
+        self.parts.iter().flatten().map(|(name, _)| name)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    pub fn take_next(&mut self) -> Batch {
+        let (mut batch, part) =
+            (std::mem::take(&mut self.before), self.parts.pop_front().unwrap_or_default());
+        let names = encode_secret(&Vec::from_iter(part.iter().map(|(name, _)| name)));
+        batch.writes.push((Record::UnfinishedCopy(self.taken).key(), Some(names)));
+        batch.writes.extend(part.into_iter().map(|(name, value)| (name, Some(Secret::clone(&value)))));
+        self.taken += 1;
+        batch
+    }
+
+    /// Takes those that an earlier process stored out of `records`. Returns the batch that erases them.
+    pub fn undo(records: &mut Records) -> Result<Batch, DamagedRecord> {
+        let mut batch = Batch::default();
+        for mark in (0..).map(|part| Record::UnfinishedCopy(part).key()) {
+            let Some(names) = records.remove(&mark) else { break };
+            let names: Vec<RecordKey> =
+                journal::decode(names.expose()).ok_or_else(|| DamagedRecord(mark.clone()))?;
+            names.iter().for_each(|name| _ = records.remove(name));
+            batch.writes.extend(names.into_iter().chain([mark]).map(|name| (name, None)));
+        }
+        Ok(batch)
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
-use super::copy::Incoming;
+use super::copy::{Incoming, Parts};
 use super::in_flight::InFlight;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record, Records};
@@ -39,6 +39,8 @@ pub(in crate::machine) struct Disk {
     pub is_unreadable: bool,
     /// The machine has given way for the commit that is under way.
     pub has_stalled: bool,
+    /// It goes before all that is queued.
+    copy: Option<Parts>,
     queued: Batch,
     /// Counts writes, of which several may share a commit.
     written: u64,
@@ -64,10 +66,15 @@ impl Disk {
         });
         let notes = notes.collect::<Result<_, _>>()?;
         let overwritten = Overwritten::load(&mut stored)?;
-        let (records, key) = (records_of(stored), Record::Position.key());
+        let (mut records, key) = (records_of(stored), Record::Position.key());
+        let erasures = Parts::undo(&mut records)?;
         let stored = records.get(&key).map_or(Some(<_>::default()), |value| journal::decode(value.expose()));
         let (place, recall_from) = stored.ok_or(DamagedRecord(key))?;
-        Ok((Self { place, recall_from, records: Some(records), overwritten, ..Self::default() }, notes))
+        let mut disk = Self { place, recall_from, records: Some(records), overwritten, ..Self::default() };
+        if !erasures.writes.is_empty() {
+            disk.write(erasures);
+        }
+        Ok((disk, notes))
     }
 
     pub fn records(&self) -> Option<&Records> {
@@ -173,7 +180,7 @@ impl Disk {
         self.written
     }
 
-    /// Makes the disk hold just `copy`, in one commit with `batch`.
+    /// Makes the disk hold just `copy`, together with `batch`. A crash leaves it with all of that, or as it was.
     pub fn replace(&mut self, port: &Port, copy: Incoming, mut batch: Batch) -> u64 {
         let (none, key) = (Records::new(), Record::Position.key());
         let held = self.records.as_ref().unwrap_or(&none);
@@ -181,9 +188,16 @@ impl Disk {
         self.overwritten.keep(port.config.id, held, &changes);
         let position = changes.remove(&key).unwrap_or_else(|| held.get(&key).map(|it| Secret::clone(it)));
         self.review_overwritten(port);
-        batch.writes.extend(changes.into_iter().chain([(key, position)]));
         (self.place, self.recall_from) = Default::default();
         self.preload.start_afresh();
+        if self.copy.is_none()
+            && let Some(mut parts) = self.records.as_mut().and_then(|it| Parts::split_off(&mut changes, it))
+        {
+            parts.names().for_each(|name| self.preload.on_write(name));
+            parts.before = std::mem::take(&mut self.queued);
+            self.copy = Some(parts);
+        }
+        batch.writes.extend(changes.into_iter().chain([(key, position)]));
         self.write(batch)
     }
 
@@ -262,6 +276,12 @@ impl Disk {
         if wants_records && self.records.is_none() {
             self.loading = self.committing.is_empty();
             port.out.extend(self.loading.then_some(Action::Load));
+        } else if let Some(copy) = &mut self.copy {
+            if self.committing.is_empty() {
+                self.committing.begin(port.time(), self.committed);
+                port.out.push(Action::Node(Output::Commit(copy.take_next())));
+                self.copy.take_if(|copy| copy.is_empty());
+            }
         } else if self.committed < self.written && self.has_room(port) {
             let has_only_notes = self.is_durable(self.records_written);
             if expects_batch
@@ -276,9 +296,14 @@ impl Disk {
         }
     }
 
-    /// What no commit has held yet.
-    pub fn into_batch(self) -> Batch {
-        self.queued
+    /// What no commit has held yet. A copy that is still being stored is given up, with the node's writes that follow it.
+    pub fn into_batch(mut self) -> Batch {
+        let Some(Parts { mut before, .. }) = self.copy else { return self.queued };
+        let stands =
+            |name: &[u8]| is_own(name) && !matches!(journal::decode(name), Some(Record::Overwritten(..)));
+        before.writes.extend(self.queued.writes.into_iter().filter(|(name, _)| stands(name)));
+        before.audit.append(&mut self.queued.audit);
+        before
     }
 }
 
