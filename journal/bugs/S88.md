@@ -1,7 +1,5 @@
 # S88: a shielded pair within a site gets no keys if it asks for too many and all other sites are far
 
-**Known issue.** If every other site is 150 ms away, a shielded pair within one site that asks for several times what its links make gets no keys at all, even with retries. Asking less often gets it all that they make.
-
 A shielded pair within one site that asks for large batches could go without keys for as long as every other site is 150 ms away.
 
 **Found by** the fault search with [lines](../decisions/lines-in-the-laboratory.md), in 98 of its first 1,000 seeds.
@@ -17,8 +15,8 @@ A shielded pair within one site that asks for large batches could go without key
 
 **The last seed.** In 9895701650483 a pair within its site asks for 128 shielded keys at a time, and mostly got `overloaded`. At `a7ea154d` all 48 of its calls after the last fault were refused, 31 as `overloaded`. Since a refused call's work serves its next try ([L1541](L1541.md)), two of five are served, each in one round trip.
 
-**What is left.** The page was closed when that seed passed. Fresh seed 8797393024317 then showed the same, with keys of 1,024 bytes and a demand of about eight times the supply. In the 30 s after its last fault, nine calls in ten got `shortage` and the rest `overloaded` or `catching_up`, on each of four tries.
-The `overloaded` ones come in bursts, as a lot arrives. A retry after one gets `shortage`, so that call's work was not kept. Why is not traced: one guess is that the oldest calls get the pads, with too little time left for their bind.
+**The last cause.** The page was closed when that seed passed. Fresh seed 8797393024317 then showed the same, with keys of 1,024 bytes and a demand of about eight times the supply. In the 30 s after its last fault, nine calls in ten got `shortage` and the rest `overloaded` or `catching_up`, on each of four tries.
+The `overloaded` ones come in bursts, as a lot arrives. A retry after one gets `shortage`, so that call's work was not kept. A shipment's least size grew with what was asked, so the stock waited for more than its links held. [S2424](S2424.md) has the fix. Before it:
 
 | Round trip | An order every | Served in 20 s, within four tries |
 |---|---|---|
@@ -26,4 +24,4 @@ The `overloaded` ones come in bursts, as a lot arrives. A retry after one gets `
 | 150 ms | 300 ms | 51 |
 | 150 ms | 60 ms | **0** |
 
-**Tests.** `a_shielded_pair_that_asks_for_too_much_…` in `crates/lab/sim/tests/scripted/far_retries.rs` has that table, and is expected to fail. `the_seeds_of_s88_and_s1060_pass` and `the_last_seeds_of_s88_and_s420_pass` in `crates/lab/sim/tests/search.rs`.
+**Tests.** `a_shielded_pair_that_asks_for_too_much_…` in `crates/lab/sim/tests/scripted/far_retries.rs` has that table and now needs 30 in each row. `the_seeds_of_s88_and_s1060_pass` and `the_last_seeds_of_s88_and_s420_pass` in `crates/lab/sim/tests/search.rs`.

@@ -1,8 +1,9 @@
 //! Pairs within a site whose keepers and recorder are all 150 ms away, so that a first try seldom has the time.
 
-use keybraid_bugs::open_bug;
+use keybraid_bugs::timing_bug;
 use keybraid_core::{Grade, Limits, MILLISECOND, Micros, Priority, RequestId, SECOND};
 use keybraid_model::{Conditions, Place};
+use keybraid_sim::search::Trial;
 use keybraid_sim::world::Fault;
 
 use crate::net::*;
@@ -42,9 +43,9 @@ fn most_of_the_largest_batches_are_served_within_four_tries_on_lossy_lines() {
     assert!(2 * served > orders, "{served} of {orders} were served");
 }
 
-/// The links make enough for about 45 such keys in 20 s.
+/// S88. The links make enough for about 45 such keys in 20 s.
 #[test]
-fn a_shielded_pair_that_asks_for_too_much_would_still_get_what_the_links_make() {
+fn a_shielded_pair_that_asks_for_too_much_still_gets_what_the_links_make() {
     let served = |round_trip_ms, gap_ms: u64| {
         let ring = [A, R1, R2, R3, R4, B];
         let mut net = Net::cold_on(&Vec::from_iter((0..6).map(|it| (ring[it], ring[(it + 1) % 6], 40.0))));
@@ -57,7 +58,7 @@ fn a_shielded_pair_that_asks_for_too_much_would_still_get_what_the_links_make() 
     let controls = [served(2.0, 60), served(150.0, 300)];
     assert!(controls.iter().all(|served| *served >= 30), "{controls:?}");
     let starved = served(150.0, 60);
-    open_bug("S88", "were served", || assert!(starved >= 30, "only {starved} were served"));
+    assert!(starved >= 30, "only {starved} were served");
 }
 
 /// S2212. Only the keepers are far, and no call has the time for their syncs. One try may have to fetch the pads first.
@@ -76,4 +77,21 @@ fn a_next_try_with_no_token_is_served_if_the_recorder_is_near() {
     }
     assert!(net.recorder(A).is_some_and(|it| ![R1, R2].contains(&it)), "the test stages nothing");
     assert!(served[20..].windows(3).all(|tries| tries.contains(&true)), "{served:?}");
+}
+
+#[test]
+fn four_seeds_of_s2424_and_the_last_of_s88_pass() {
+    for seed in
+        [10_996_916_278_093, 8_798_193_022_912, 1_101_311_629_911, 35_186_172_090_967, 8_797_393_024_317]
+    {
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
+    }
+}
+
+/// Whether a seed shows its bug moves with any change of timing.
+#[test]
+fn the_fifth_seed_of_s2424_would_pass() {
+    timing_bug("S2424", "gets no keys", || {
+        assert_eq!(Trial::draw(10_996_916_279_895).run(None).violations, [])
+    });
 }
