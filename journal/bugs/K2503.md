@@ -1,7 +1,5 @@
 # K2503: `revoke` does not erase uncollected keys within a lost site
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the core.
 
 **Promise broken.** CRT7: `revoke` erases an application's uncollected keys. Every node has heard here. Also in 0.4.0.
@@ -16,8 +14,8 @@
 
 **Cause,** by reading. Nothing in `stock/deeds/estates.rs` or `expire_salvage` (`stock/moved/salvage.rs`) compares a deed's `revoked` with the revocations in force. A deed ends only on its holders' word. The keepers keep their pads, and the site that would finish them is gone.
 
-**Fix.** On a new revocation, end each estate deed of that application, and tell its keepers to finish the pads.
+**Fix.** `Issued::is_revoked` is asked of every record: a ledger's key, an estate's deed and a keeper's deposit. A new revocation starts the estate's review, which ends such deeds. A keeper erases a pad whose deposit is revoked, so it needs no word from the site or a recovery node. It leaves that to a site that is reporting endings: when both erased a backlog at once, other pairs were refused as `overloaded`. A guest, and a wrap that was handed on, go too.
 
-**Elsewhere,** not run: a handed-on `Heirloom` at a moved slave's home, and a site that is only down.
+**Cost.** In a network that has had a revocation, a keeper's sweep decodes each deposit. A keeper that never got its deposit keeps its pad, which then opens nothing, until it expires.
 
-**Test.** `bugs/cases/k2503_revocation_leaves_a_lost_sites_keys.py`.
+**Test.** `a_revocation_erases_a_lost_sites_wraps_and_pads` in `crates/lab/sim/tests/scripted/recovery/heirlooms.rs`.

@@ -1,7 +1,5 @@
 # K2852: `revoke` does not erase keys that came back from a stopped copy
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the core.
 
 **Promise broken.** CRT7: `revoke` erases an application's uncollected keys. Every node has heard here.
@@ -18,8 +16,8 @@ They could not be collected: Bob got 400, also after Alice was enrolled again. I
 
 **Cause,** by reading. `Ledger::enter_leftover` (`crates/site/core/src/stock/ledger/skipped.rs`) means to leave the token behind, and drops `issued` and `revoked` with it. Neither end then knows the owner, so `StoredKey::is_revoked` is false for good.
 
-**Fix.** Keep `issued` and `revoked`, with `retry` cleared, and tell the destination the owner.
+**Fix.** `enter_leftover` keeps the owner without the token, and a source tells the destination. Records in `Overwritten` come in the same way.
 
-**Elsewhere,** not run: records in `Overwritten` come in the same way. So may any key whose owner was lost at both ends.
+**Cost.** Such keys count in their pair's quota, as after a restart. A destination's copy that stopped within 2 s of the issue has no owner to give. No node can then say whose the key is, so it waits out its lifetime, and its tag refuses every caller.
 
-**Test.** `bugs/cases/k2852_revocation_leaves_a_copys_keys.py`.
+**Test.** `a_revocation_erases_keys_that_have_come_back` in `crates/lab/sim/tests/scripted/copies/many_leftovers.rs`.

@@ -16,4 +16,4 @@
 
 **Cause, traced by reading.** `salvage` (`crates/site/core/src/stock/moved/salvage.rs`) opens the wrap only if this node is the heir and the slave's home. Otherwise it asks `holder_in`, which finds only the retired node. `replay_inherited` then waits until the deed ends.
 
-**Fix.** Fetch the key from the slave's present home, which can open the wrap. Until then, refuse such a move or retirement.
+**Fix.** It is [P2502](P2502.md), which has the fix and the tests.

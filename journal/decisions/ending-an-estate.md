@@ -21,3 +21,19 @@ The site has no say in the first case, since it may have lost a deed that the re
 At first a holder that had dropped a key 30 s ago, and had not heard from its source since, counted it as ended. That freed a live token ([W932](../bugs/W932.md)), so a dead site's old tokens now get 503 until it is retired.
 
 The store's format stays 6. A folder's format rises only at a start, so a new kind of record would have had to wait for `finalise` and a restart.
+
+## Copies of a wrap
+
+A wrap's deed also travels with its master's tokens, and no node updates those copies. They overwrote a later wrap ([L3023](../bugs/L3023.md)), forgot a reading ([K3021](../bugs/K3021.md)) and revived a finished key ([K3024](../bugs/K3024.md)).
+
+**The rule: a copy is no authority on its key.** It gives way to a later copy, and to a source that has seen the slave off. The key ends with its pads, so whoever ends the key has those erased. No format changes. Only this was built.
+
+| Option | Verdict |
+|---|---|
+| Leave the wrap out of a token's copy | The seal covers it, so no holder would ship the key |
+| Mark such copies, and never open them | It needs a new field. An estate from an earlier recovery is as stale, and the pads would outlive the key. It would also lose keys that such a copy saves today. |
+| Take absence from a whole estate for an ending | It covers no evacuation without a recovery, and the pads stay |
+| Wait briefly for the source's word | A far or paused source would still give the wrong answer |
+| End the deed at once, and tell the keepers once | A restart, or keepers that are down, would leave pads that a later copy opens |
+
+A retry away from the slave's home ([P2502](../bugs/P2502.md)) could have fetched the key from that home. But its guest knows nothing of withdrawals, and has no tag key to check a token's seal. Fetching the pads keeps the keepers as the one authority on endings and marks.

@@ -55,6 +55,12 @@ impl History {
         stays.map(|stay| stay.node).chain([self.home])
     }
 
+    /// Its last stay at `node`, and where it went from there. After a recovery, that is its recovery node.
+    pub(crate) fn departure_from(&self, node: NodeId) -> Option<(&Stay, NodeId)> {
+        let place = self.earlier.iter().rposition(|stay| stay.node == node).filter(|_| self.home != node)?;
+        Some((&self.earlier[place], self.earlier.get(place + 1).map_or(self.home, |next| next.node)))
+    }
+
     /// Whether no former home can still give out its keys. One that has yet to hear of the move would not mark them.
     pub(crate) fn is_settled(&self) -> bool {
         self.earlier.iter().all(|stay| stay.is_revoked || stay.ceiling.is_some())
@@ -123,6 +129,13 @@ impl Moves {
     /// `None` for one that has only ever been able to call one node.
     pub fn home(&self, application: &str) -> Option<NodeId> {
         self.of(application).map(|history| history.home).or_else(|| Some(self.refuges.of(application)?.home))
+    }
+
+    /// Whether it last left `node` without that one's word: by a recovery, or because an operator vouched for that.
+    pub(crate) fn has_fled(&self, application: &str, node: NodeId) -> bool {
+        let departure = self.of(application).and_then(|history| history.departure_from(node));
+        departure.is_some_and(|(stay, _)| stay.recorders.is_some())
+            || self.refuges.recovery_of(application).is_some_and(|it| it.node == node)
     }
 
     /// Those that have moved, and whose home or recovery node this is.

@@ -2,6 +2,7 @@
 
 pub mod estates;
 mod finished;
+mod heirlooms;
 mod keepers;
 mod masks;
 mod recorders;

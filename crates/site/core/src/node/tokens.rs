@@ -137,7 +137,7 @@ impl Node {
                     ledger.recall(&mut self.env, place, deed);
                 }
             } else if moves.of(&master).is_some_and(is_former) {
-                self.stocks.common.estates.inherit(&mut self.env, stock.source, name, value);
+                self.stocks.common.estates.take_token(&mut self.env, place, deed);
             }
         }
     }

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::KeyClaim;
 use crate::encoding::{decode, encode};
 use crate::mac::mac;
 use crate::masks::Epoch;
-use crate::{AppName, KeyId, NodeId, RetryToken, Revoked, StockId};
+use crate::{AppName, KeyId, NodeId, RetryToken, Revocations, Revoked, StockId};
 
 /// A stock, and an [untagged](KeyId::untagged) ID in it.
 pub type Place = (StockId, KeyId);
@@ -112,6 +113,13 @@ impl Heir {
     }
 }
 
+impl Issued {
+    /// Whether either of its pair has been revoked since it had these counts. Every record of a key is dead from then on.
+    pub(crate) fn is_revoked(&self, counts: Revoked, revocations: &Revocations) -> bool {
+        revocations.since(&self.master, &self.slave, counts)
+    }
+}
+
 impl Wrap {
     /// So each pad is this much longer than its key.
     pub const CHECK_BYTES: usize = 8;
@@ -145,6 +153,21 @@ impl Deed {
     /// It keeps its token, and has no seal, since nobody is to get the key.
     pub(crate) fn ended(&self) -> Self {
         Self { facts: self.facts.call_only(), ..Self::default() }
+    }
+
+    /// Its key was finished away from its source. The recovery node has erased the wrap's text, and its pads are yet to go.
+    pub(crate) fn is_spent(&self) -> bool {
+        self.facts.wrap.as_ref().is_some_and(|wrap| wrap.heir.is_some() && wrap.text.is_empty())
+    }
+
+    pub(crate) fn is_revoked(&self, revocations: &Revocations) -> bool {
+        self.facts.issued.as_ref().is_some_and(|it| it.is_revoked(self.facts.revoked, revocations))
+    }
+
+    /// What its slave would ask for, with no token.
+    pub(crate) fn claim(&self) -> Option<KeyClaim> {
+        let (Issued { id, master, slave, .. }, revoked) = (self.facts.issued.clone()?, self.facts.revoked);
+        Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })
     }
 
     pub(crate) fn is_half(&self) -> bool {

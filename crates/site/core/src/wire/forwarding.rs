@@ -27,12 +27,13 @@ pub enum ForwardingMessage {
     Salvage(#[serde(with = "super::deeds::without_rider")] Box<Deed>, bool),
     /// Answers that for a key that is finished. Any other comes in a `Restore`.
     Unsalvageable(KeyId),
-    /// Answers a `Seek` in place of `Lacking`, from a recovery node that has the key's wrap.
+    /// Answers a `Seek` in place of `Lacking`, or a `Salvage`, from a recovery node that has the key's wrap.
     HandedOn(KeyClaim, Box<Heirloom>, Visit),
     /// A recovery node asks, at this time by its own clock, what has become of these keys.
     AskFates(u64, Vec<KeyId>),
     Fates(Fates),
     /// Their source is about to end these keys or pads, so no recovery node is to be offered them.
+    /// From a recovery node to a keeper, it says that the key under these pads is finished, and has no answer.
     Withdraw(Vec<KeyId>),
     /// Answers that once it is durable.
     Withdrawn(Vec<KeyId>),
@@ -66,7 +67,7 @@ impl Fates {
     pub(crate) const OFFER_NEEDS: Micros = Self::GOOD_FOR + SECOND;
 }
 
-/// All that a slave's home needs to rebuild a key from within a lost node, apart from its pads.
+/// All that an application's home needs to rebuild a key from within a lost node, apart from its pads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heirloom {
     #[serde(with = "super::deeds::without_rider")]

@@ -255,3 +255,19 @@ fn a_finished_key_stays_away_if_one_node_alone_goes_back() {
         }
     }
 }
+
+/// K2852.
+#[test]
+fn a_revocation_erases_keys_that_have_come_back() {
+    for (copied, slave_node) in [(A, B), (B, B), (A, A)] {
+        let pair = odd(&Pair::new(0, A, slave_node));
+        // By the last call, the destination has been told whose the first key is.
+        let mut story = Story::of(&[copied], &vec![pair.clone(); 15]);
+        story.heal();
+        let key = story.keys[0].keys[0].1.clone();
+        let is_stored = |net: &Net| [A, B].iter().any(|node| net.disk_holds(*node, key.expose()));
+        assert!(is_stored(&story.net));
+        story.revoke(&pair);
+        story.net.within(5 * SECOND, |net| !is_stored(net));
+    }
+}

@@ -6,8 +6,12 @@
 //!
 //! A deed has no lifetime of its own. It **ends** on the word of a node that would hold its key, and keeps only its token.
 //! A call's deeds are erased together, once all have ended.
+//!
+//! Copies of a wrap's deed can come at any time, and of any age. So none replaces a later one, and a wrap whose key has
+//! been collected is **spent** until a keeper has erased its pad. From then on no copy opens.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use super::fetches::ANSWER_LASTS;
 use crate::env::Env;
@@ -19,7 +23,7 @@ use crate::planted::{self, Bug};
 use crate::stock::ledger::Wraps;
 use crate::stock::local::keepers::PADS;
 use crate::wire::{Deed, KeyClaim, Place};
-use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revoked, SECOND, Secret, StockId};
+use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revocations, Revoked, SECOND, Secret, StockId};
 
 const DEEDS_PER_STEP: usize = 4096;
 /// How long after one pass the holders are again asked for the fate of every key.
@@ -37,6 +41,8 @@ pub(crate) struct Estates {
     lately_ended: BTreeSet<KeyId>,
     /// When the review goes on, and from where.
     review: (Micros, KeyId),
+    /// Those in force when the review last began anew.
+    revocations: Arc<Revocations>,
     /// Those that a call waits for, which do not wait their turn.
     doubted: BTreeSet<KeyId>,
     /// The last recovery of each node whose deeds are all here.
@@ -100,9 +106,7 @@ impl Estates {
     /// They stay while any wrap of that home's is here or may yet come, or if they are from a later view.
     pub fn erase_masks(&mut self, env: &mut Env, home: NodeId, view: Option<Incarnation>) {
         let is_latest = self.masks.get(&home).is_some_and(|(last, _)| view.is_none_or(|view| view >= *last));
-        let is_wrap = |(stock, deed): &(StockId, Deed)| {
-            stock.source == home && deed.heir().is_some_and(|heir| heir.node == env.me())
-        };
+        let is_wrap = |(stock, deed): &(StockId, Deed)| stock.source == home && is_heirloom(env, deed);
         if is_latest && !self.may_grow(env, home) && !self.deeds.values().any(is_wrap) {
             self.masks.remove(&home);
             env.journal.delete(Record::Mask(home));
@@ -114,11 +118,19 @@ impl Estates {
     }
 
     /// Takes one of `lost`'s facts from its recorder. One that cannot be read is no fact.
+    /// They include the tokens that its masters had brought it, whose sources may have retired since.
     pub fn inherit(&mut self, env: &mut Env, lost: NodeId, name: &[u8], value: &[u8]) -> Option<()> {
-        let (Record::Deed(stock, id), deed) = (journal::decode(name)?, Deed::decode(value)?) else {
-            return None;
-        };
-        (stock.source == lost).then(|| self.take(env, (stock, id), deed))?
+        match (journal::decode(name)?, Deed::decode(value)?) {
+            (Record::Deed(stock, id), deed) if stock.source == lost => self.take(env, (stock, id), deed),
+            (Record::Heirloom(stock, id), deed) if stock.source != env.me() => {
+                let (moves, issued) = (&env.config.moves, deed.facts.issued.as_ref()?);
+                let is_wanted = issued.retry.is_some()
+                    && moves.is_served_by(&issued.master, env.me())
+                    && moves.of(&issued.master)?.former_homes().any(|home| home == stock.source);
+                is_wanted.then(|| self.take_token(env, (stock, id), deed))
+            }
+            _ => None,
+        }
     }
 
     /// It may also be one that this node's own recorder has kept.
@@ -128,14 +140,31 @@ impl Estates {
         let is_possible = issued.id.untagged() == id
             && StockId::holding(id, stock.destination) == Some(stock)
             && !stock.is_for_guests();
-        let has_ended = self.deeds.get(&id).is_some_and(|(_, known)| known.has_ended());
-        (is_of_use && is_possible && !has_ended).then(|| self.store(env, (stock, id), deed))
+        // A deed that went ahead of its commit may be followed by one for another call.
+        let is_later = |known: &Deed| {
+            (known.claim(), known.call()) == (deed.claim(), deed.call())
+                && !deed.has_ended()
+                && progress(known) > progress(&deed)
+        };
+        let is_outdated = deed.is_revoked(&env.config.revocations)
+            || self.get(id).is_some_and(|known| known.has_ended() || is_later(known));
+        (is_of_use && is_possible && !is_outdated).then(|| self.store(env, (stock, id), deed))
+    }
+
+    /// Takes one that has come with its master's tokens. No node on its way has kept it up to date, and any may have
+    /// ended it on the strength of an earlier wrap.
+    pub fn take_token(&mut self, env: &mut Env, place @ (_, id): Place, deed: Deed) {
+        match self.get(id).filter(|known| known.heir().is_some()) {
+            Some(_) if deed.has_ended() => self.review_soon(id),
+            Some(known) if progress(known) >= progress(&deed) => {}
+            _ => _ = self.take(env, place, deed),
+        }
     }
 
     /// Its source may retire, so this node's recorder has the second copy.
     fn store(&mut self, env: &mut Env, (stock, id): Place, deed: Deed) {
         env.journal.put(Record::Heirloom(stock, id), &deed);
-        env.journal.tell(Record::Heirloom(stock, id), || &deed);
+        env.journal.tell(Record::Heirloom(stock, id), || for_others(&deed));
         self.insert(env, (stock, id), deed);
     }
 
@@ -143,7 +172,7 @@ impl Estates {
     pub fn tell(&self, env: &mut Env, from: KeyId, most: usize) -> Option<Place> {
         let mut deeds = self.deeds.range(from..);
         for (id, (stock, deed)) in deeds.by_ref().take(most) {
-            env.journal.tell(Record::Heirloom(*stock, *id), || deed);
+            env.journal.tell(Record::Heirloom(*stock, *id), || for_others(deed));
         }
         deeds.next().map(|(id, (stock, _))| (*stock, *id))
     }
@@ -153,7 +182,7 @@ impl Estates {
     }
 
     pub fn deeds_from(&self, from: KeyId) -> impl Iterator<Item = (Place, Deed)> {
-        self.deeds.range(from..).map(|(id, (stock, deed))| ((*stock, *id), deed.clone()))
+        self.deeds.range(from..).map(|(id, (stock, deed))| ((*stock, *id), for_others(deed)))
     }
 
     pub fn is_whole(&self, recovery: &Recovery) -> bool {
@@ -183,7 +212,12 @@ impl Estates {
         let issued = deed.facts.issued.as_ref()?;
         let is_claimed = (issued.id, &issued.master, &issued.slave, deed.facts.revoked)
             == (claim.id, &claim.master, &claim.slave, claim.revoked);
-        (is_claimed && deed.heir()?.node == env.me()).then_some(deed)
+        (is_claimed && is_heirloom(env, deed)).then_some(deed)
+    }
+
+    /// Whether the key is wrapped for this node, under pads whose keepers are in service.
+    pub fn can_rebuild(&self, env: &Env, untagged: KeyId) -> bool {
+        self.get(untagged).is_some_and(|deed| is_heirloom(env, deed) && has_keepers(env, deed))
     }
 
     /// The text of a wrap for this node, under its pads alone. `None` without its mask.
@@ -204,7 +238,7 @@ impl Estates {
     ) -> Option<KeyId> {
         let mut rest = self.deeds.range(from..);
         for (_, (stock, deed)) in rest.by_ref().take(most) {
-            if deed.heir().is_some_and(|it| it.node == env.me()) {
+            if is_heirloom(env, deed) {
                 counts.entry(*stock).or_default().issued += 1;
                 for (stock, _) in deed.facts.wrap.iter().flat_map(|wrap| &wrap.pads) {
                     counts.entry(*stock).or_default().pads += 1;
@@ -246,13 +280,39 @@ impl Estates {
     /// The nodes whose word ends this deed, each with the key or pad that it would hold. With none, nobody has the key.
     ///
     /// A wrap for a recovery node needs only its keepers, so the lost node has no say while those are in service.
+    /// Failing both, the slave's recovery node may have a later wrap than this deed's.
     pub fn authorities(&self, env: &Env, untagged: KeyId) -> Vec<(NodeId, KeyId)> {
         let Some((stock, deed)) = self.deeds.get(&untagged) else { return Vec::new() };
-        let is_kept = |(stock, _): Place| !stock.is_for_guests() && !env.is_retired(stock.destination);
-        match heirs_pads(deed).next().is_some() && heirs_pads(deed).all(is_kept) {
-            true => heirs_pads(deed).map(|(stock, id)| (stock.destination, id)).collect(),
-            false => Vec::from_iter(holder_in(env, *stock).map(|node| (node, untagged))),
+        if deed.is_revoked(&env.config.revocations) {
+            Vec::new()
+        } else if has_keepers(env, deed) {
+            heirs_pads(deed).map(|(stock, id)| (stock.destination, id)).collect()
+        } else {
+            let holder = holder_in(env, *stock).or_else(|| successor(env, *stock, deed));
+            Vec::from_iter(holder.filter(|_| !deed.is_spent()).map(|node| (node, untagged)))
         }
+    }
+
+    /// The key has been finished at one of its slave's homes.
+    pub fn on_finished(&mut self, env: &mut Env, untagged: KeyId) {
+        let Some((stock, deed)) = self.deeds.get(&untagged).filter(|(_, deed)| !deed.is_spent()) else {
+            return;
+        };
+        if is_heirloom(env, deed) {
+            let (stock, mut deed) = (*stock, deed.clone());
+            deed.facts.wrap.iter_mut().for_each(|wrap| wrap.text.clear());
+            self.store(env, (stock, untagged), deed);
+            self.review_soon(untagged);
+        } else {
+            self.end(env, untagged);
+        }
+    }
+
+    /// If this wrap is spent, its pads and those of the key's earlier wraps.
+    pub fn spent_pads(&self, untagged: KeyId) -> Vec<Place> {
+        let wrap =
+            self.get(untagged).filter(|deed| deed.is_spent()).and_then(|deed| deed.facts.wrap.as_ref());
+        wrap.map_or_else(Vec::new, |wrap| [&wrap.former_pads[..], &wrap.pads].concat())
     }
 
     pub fn end(&mut self, env: &mut Env, untagged: KeyId) {
@@ -267,7 +327,11 @@ impl Estates {
     }
 
     /// The next keys whose fates are to be asked.
-    pub fn due_for_review(&mut self, now: Micros) -> BTreeSet<KeyId> {
+    pub fn due_for_review(&mut self, env: &Env) -> BTreeSet<KeyId> {
+        let now = env.now;
+        if std::mem::replace(&mut self.revocations, env.config.revocations.clone()) != self.revocations {
+            self.review = (now, KeyId::default());
+        }
         let ((at, from), mut due) = (self.review, std::mem::take(&mut self.doubted));
         if now < at {
             return due;
@@ -341,6 +405,35 @@ impl Estates {
 /// The node to ask for a key of this stock. That one end is retired says nothing of the other.
 pub(in crate::stock) fn holder_in(env: &Env, stock: StockId) -> Option<NodeId> {
     [stock.destination, stock.source].into_iter().find(|node| !env.is_retired(*node))
+}
+
+/// For a key within a node that its slave has left, where that went first.
+pub(in crate::stock) fn successor(env: &Env, stock: StockId, deed: &Deed) -> Option<NodeId> {
+    let history = env.config.moves.of(&deed.facts.issued.as_ref()?.slave)?;
+    let (_, next) = history.departure_from(stock.source)?;
+    (stock.source == stock.destination && !env.is_retired(next)).then_some(next)
+}
+
+/// Only this node has the keepers erase a spent wrap's pads. To any other, its deed has ended.
+fn for_others(deed: &Deed) -> Deed {
+    if deed.is_spent() { deed.ended() } else { deed.clone() }
+}
+
+/// Whether it has a wrap for this node, which is not spent.
+fn is_heirloom(env: &Env, deed: &Deed) -> bool {
+    deed.heir().is_some_and(|heir| heir.node == env.me()) && !deed.is_spent()
+}
+
+/// Whether it has a wrap for a recovery node, and all of its keepers are in service.
+fn has_keepers(env: &Env, deed: &Deed) -> bool {
+    let is_kept = |(stock, _): Place| !stock.is_for_guests() && !env.is_retired(stock.destination);
+    heirs_pads(deed).next().is_some() && heirs_pads(deed).all(is_kept)
+}
+
+/// Orders the copies of one key's deed. Its seal covers all of each, so they cannot be merged.
+fn progress(deed @ Deed { facts, .. }: &Deed) -> impl Ord {
+    let age = facts.wrap.as_ref().map(|wrap| wrap.former_pads.len());
+    (deed.is_spent(), age, facts.read_under.len(), facts.is_handed_over, facts.single_path)
 }
 
 fn heirs_pads(deed: &Deed) -> impl Iterator<Item = Place> {

@@ -2,14 +2,14 @@
 //!
 //! A key crosses once. After that only the holder's word that it is unfinished is renewed, which needs no pad.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use subtle::ConstantTimeEq;
 
 use crate::env::Env;
 use crate::stock::ledger::{StoredKey, TagKey};
 use crate::stock::shared::Shared;
-use crate::wire::{Deed, Fates, ForwardingMessage, StockId};
+use crate::wire::{Deed, Fates, ForwardingMessage, Heirloom, KeyClaim, StockId, Visit};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND};
 
 /// A token outlives its keys by this long.
@@ -34,12 +34,22 @@ pub(in crate::stock) struct Fetch {
     pub(in crate::stock) wanted_at: Micros,
 }
 
+/// A wrap that a master's home has asked of the slave's recovery node.
+pub(in crate::stock) struct Loan {
+    pub lender: NodeId,
+    pub next_ask: Micros,
+    /// With whether the key had taken one path by then.
+    pub heirloom: Option<(Heirloom, bool)>,
+}
+
 /// The keys that have been asked for, by holder and untagged ID. They are only in memory.
 #[derive(Default)]
 pub(in crate::stock) struct Salvage {
     pub(in crate::stock) fetches: BTreeMap<(NodeId, KeyId), Fetch>,
-    /// The keys whose fates are to be asked in each session.
-    pub(in crate::stock) unasked: BTreeMap<StockId, BTreeSet<KeyId>>,
+    /// By untagged ID.
+    pub(in crate::stock) loans: BTreeMap<KeyId, Loan>,
+    /// The keys whose fates are to be asked in each session, and whether each is a pad that its keeper is first to finish.
+    unasked: BTreeMap<StockId, BTreeMap<KeyId, bool>>,
     /// Those that a retry has just put in the trail, each until when that counts.
     pub trailed: BTreeMap<KeyId, Micros>,
 }
@@ -93,6 +103,18 @@ impl Salvage {
         Salvaged::Awaited
     }
 
+    /// Whether the holder has been asked for this key, and has let the time for an answer pass.
+    pub fn is_overdue(&self, env: &Env, holder: NodeId, untagged: KeyId) -> bool {
+        let fetch = self.fetches.get(&(holder, untagged));
+        fetch.is_some_and(|it| !matches!(it.outcome, Salvaged::Gone) && env.now >= it.good_until)
+    }
+
+    pub fn on_heirloom(&mut self, from: NodeId, claim: &KeyClaim, heirloom: &Heirloom, visit: &Visit) {
+        if let Some(loan) = self.loans.get_mut(&claim.id.untagged()).filter(|it| it.lender == from) {
+            loan.heirloom = Some((heirloom.clone(), visit.single_path));
+        }
+    }
+
     pub fn forget(&mut self, holder: NodeId, untagged: KeyId) {
         self.fetches.remove(&(holder, untagged));
     }
@@ -107,7 +129,14 @@ impl Salvage {
 
     pub fn ask_fate(&mut self, env: &Env, holder: NodeId, untagged: KeyId) {
         if let Some(stock) = session_with(env, holder, untagged) {
-            self.unasked.entry(stock).or_default().insert(untagged);
+            self.unasked.entry(stock).or_default().entry(untagged).or_default();
+        }
+    }
+
+    /// The same for a pad whose key is finished, which its keeper is told first.
+    pub fn spend_pad(&mut self, env: &Env, keeper: NodeId, pad: KeyId) {
+        if let Some(stock) = session_with(env, keeper, pad) {
+            self.unasked.entry(stock).or_default().insert(pad, true);
         }
     }
 
@@ -123,7 +152,11 @@ impl Salvage {
         }
         for ids in Vec::from_iter(self.unasked.remove(&shared.id).unwrap_or_default()).chunks(IDS_PER_MESSAGE)
         {
-            shared.send(ForwardingMessage::AskFates(env.now, ids.to_vec()));
+            let spent = Vec::from_iter(ids.iter().filter(|(_, is_spent)| *is_spent).map(|(id, _)| *id));
+            if !spent.is_empty() {
+                shared.send(ForwardingMessage::Withdraw(spent));
+            }
+            shared.send(ForwardingMessage::AskFates(env.now, ids.iter().map(|(id, _)| *id).collect()));
         }
     }
 

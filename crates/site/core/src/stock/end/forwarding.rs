@@ -72,12 +72,16 @@ impl End {
                 forwarding::tell_time_left(env, &common.ledger, shared, claim.id.untagged());
                 common.on_visited(env, shared, (claim, stays, visit))
             }
+            (Salvage(deed, _), Some(_)) if let Some(answer) = common.hand_on(env, shared.id, &deed) => {
+                shared.send(answer)
+            }
             (Salvage(deed, allows_one_path), Some(_)) => match common.sight(env, shared.id, &deed) {
                 Some((id, Salvaged::Here(_))) => self.ledger_sync.restoring.forward(id, allows_one_path),
                 Some((id, Salvaged::Gone)) => shared.send(Unsalvageable(id)),
                 Some((_, Salvaged::Awaited)) | None => {}
             },
             (HandedOn(claim, heirloom, visit), None) => {
+                common.salvage.on_heirloom(shared.id.source, &claim, &heirloom, &visit);
                 common.seeker.on_heirloom(env, shared.id.source, claim, heirloom, &visit)
             }
             (Unsalvageable(id), None) => common.on_gone(env, shared.id.source, id),
@@ -87,6 +91,9 @@ impl End {
                 ids.iter().for_each(|id| common.ledger.on_withdrawn(env, (shared.id, *id)));
                 shared.send(Withdrawn(ids));
             }
+            (Withdraw(pads), Some(_)) => pads
+                .into_iter()
+                .for_each(|pad| _ = common.ledger.on_pad_spent(env, shared.id.destination, pad)),
             (Withdrawn(ids), Some(_)) => {
                 ids.into_iter().for_each(|id| common.ledger.withdrawals.on_stored(env, (shared.id, id)))
             }
@@ -102,7 +109,7 @@ impl End {
             (KnownMoves(_), Some(_)) => common.ledger.strays.name_again(env, shared.id),
             // These are for the other end.
             (Sighted(..) | Noted(..) | Lasts(..) | Strays(_) | Unsalvageable(_), Some(_))
-            | (HandedOn(..) | Fates(_) | Withdraw(_) | ReadOn(_), Some(_))
+            | (HandedOn(..) | Fates(_) | ReadOn(_), Some(_))
             | (Seek(..) | Visited(..) | Salvage(..) | AskFates(..) | Withdrawn(_), None) => {}
         }
     }

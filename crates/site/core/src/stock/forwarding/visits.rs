@@ -10,7 +10,7 @@ use crate::journal::{self, Pending, Record};
 use crate::stock::deeds::estates::Estates;
 use crate::stock::ledger::{counts_as_read, is_of_a_call};
 use crate::stock::shared::Shared;
-use crate::wire::{Deed, ForwardingMessage, Issued, KeyClaim, RunId, StockId, Visit};
+use crate::wire::{Deed, ForwardingMessage, KeyClaim, RunId, StockId, Visit};
 use crate::{History, KeyId, MILLISECOND, Micros, NodeId, Progress, SECOND};
 
 const PROBE_EVERY: Micros = SECOND / 2;
@@ -113,15 +113,9 @@ impl Visits {
         env.journal.is_over(&self.entries[&claim.id.untagged()].stored)
     }
 
-    /// The same for a key that was rebuilt from its wrap. Its source's copy may yet be given out, and has not travelled.
-    pub fn mark_fetched(&mut self, env: &mut Env, Deed { facts, .. }: &Deed) -> bool {
-        let Some(Issued { id, master, slave, .. }) = facts.issued.clone().filter(|_| !facts.single_path)
-        else {
-            return true;
-        };
-        let claim =
-            KeyClaim { id, master, slave, revoked: facts.revoked, retry: None, refuse_single_path: false };
-        self.mark(env, &claim)
+    /// The same for a key that was fetched by its deed. Another copy may yet be given out, and has not travelled.
+    pub fn mark_fetched(&mut self, env: &mut Env, deed: &Deed) -> bool {
+        deed.claim().filter(|_| !deed.facts.single_path).is_none_or(|claim| self.mark(env, &claim))
     }
 
     /// Evidence can come when the guest has gone, with an earlier run or since its slave has moved on.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Included, Unbounded};
 
-use super::Ledger;
+use super::{Ending, Ledger, StoredKey};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::{Deed, Deposit, Place, StockId};
@@ -41,6 +41,19 @@ impl Deposits {
 
     pub fn has_deposit(&self, beside: Place) -> bool {
         self.beside.contains_key(&beside)
+    }
+
+    /// That of the key which is wrapped under this pad, as it was when that wrap was made.
+    pub fn deed_beside(&self, pad: Place) -> Option<Deed> {
+        Deed::decode(&self.beside.get(&pad)?.deed).filter(|deed| deed.facts.wrap.is_some())
+    }
+
+    /// Whether the key has been revoked, or is a pad of one that has. A keeper knows the owner only from the deposit.
+    pub(super) fn is_revoked(&self, env: &Env, place: Place, stored: &StoredKey) -> bool {
+        let revocations = &env.config.revocations;
+        stored.is_revoked(env)
+            || !revocations.counts.is_empty()
+                && self.deed_beside(place).is_some_and(|deed| deed.is_revoked(revocations))
     }
 
     pub(super) fn erase_deposit(&mut self, env: &mut Env, beside @ (stock, id): Place) {
@@ -87,6 +100,17 @@ impl Ledger {
             env.journal.put(Record::Deposit(stock, id), &deposit);
             self.deposits.insert(beside, deposit);
         }
+    }
+
+    /// At a keeper: `from` has finished the key under this pad, whose source may never say so.
+    /// It is believed if the key's slave has gone there from the source.
+    pub fn on_pad_spent(&mut self, env: &mut Env, from: NodeId, pad: KeyId) -> Option<()> {
+        let stock = StockId::holding(pad, env.me())?;
+        let slave = self.deposits.deed_beside((stock, pad))?.facts.issued?.slave;
+        let moves = env.config.moves.clone();
+        let history = moves.of(&slave)?;
+        let mut homes = history.former_homes().chain([history.home]).skip_while(|it| *it != stock.source);
+        homes.any(|home| home == from).then(|| self.finish(env, stock, pad, Ending::Unused))
     }
 
     pub fn may_need_deposit(&self, pad: Place) -> bool {

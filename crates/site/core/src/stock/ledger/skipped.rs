@@ -9,7 +9,7 @@ use super::{Account, Accounts, HeldKey, Ledger, Promise, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::serials::{self, Serials};
-use crate::wire::{Place, StockId};
+use crate::wire::{Issued, Place, StockId};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND, Secret};
 
 /// Each run that binds keys adds one. Past the first number, those go whose keys would have expired by the clock.
@@ -167,11 +167,17 @@ impl Accounts {
 
 impl Ledger {
     /// Enters a copy's key as one that the other end has sent again, so it goes out marked as a possible repeat.
-    /// Its master's token stays behind, since a retry may have had other keys by now.
+    /// Its master's token stays behind, since a retry may have had other keys by now. Its owner comes along, for a revocation.
     pub fn enter_leftover(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
         let StoredKey { key, tag_key, single_path, stage, paths, refuses_single_path, is_hybrid, .. } =
             stored;
-        let head = StoredKey { key, tag_key, single_path, stage, paths, ..StoredKey::default() };
+        let (issued, revoked) = (stored.issued.map(|it| Issued { retry: None, ..it }), stored.revoked);
+        if let Some(issued) = issued.as_ref().filter(|_| stock.source == env.me()) {
+            self.pairs.load(env.now, issued, &stage);
+            self.accounts.tell_owner(env.now, stock, untagged);
+        }
+        let head =
+            StoredKey { key, tag_key, single_path, stage, paths, issued, revoked, ..StoredKey::default() };
         self.restore(env, stock, untagged, StoredKey { refuses_single_path, is_hybrid, ..head });
         self.may_lack_wraps |= stock.source == stock.destination;
         env.journal.hurry();

@@ -4,7 +4,7 @@ use crate::env::Env;
 use crate::stock::context::Common;
 use crate::stock::deeds::fetches::{ANSWER_LASTS, Fetch, Salvaged, copy_of, is_sealed};
 use crate::stock::ledger::{Presence, StoredKey};
-use crate::wire::{Deed, Fates, StockId};
+use crate::wire::{Deed, Fates, ForwardingMessage, Heirloom, Issued, StockId};
 use crate::{KeyId, Micros, NodeId};
 
 impl Common {
@@ -57,10 +57,17 @@ impl Common {
         deed: &Deed,
     ) -> Option<(KeyId, Salvaged)> {
         let issued = deed.facts.issued.as_ref()?;
-        let (untagged, (source, grade)) = (issued.id.untagged(), issued.id.origin()?);
-        let history =
-            env.config.moves.of(&issued.master).filter(|history| history.home == asker.destination)?;
-        history.former_homes().find(|home| *home == source && grade == asker.grade)?;
+        let untagged = issued.id.untagged();
+        // A pad's own deed names the slave of the key under it, and the deposit beside it the master.
+        let is_for_retry = || {
+            let deposit = StockId::holding(untagged, env.me())
+                .and_then(|it| self.ledger.deposits.deed_beside((it, untagged)));
+            deposit
+                .and_then(|it| it.facts.issued)
+                .is_some_and(|it| it.retry.is_some() && has_moved_to(env, &it, asker))
+        };
+        untagged.origin().filter(|(_, grade)| *grade == asker.grade)?;
+        (has_moved_to(env, issued, asker) || is_for_retry()).then_some(())?;
         self.ledger.on_sought(env, untagged);
         if let Some(stock) = self.ledger.accounts.locate_own(env.me(), untagged)
             && self.ledger.get(stock, untagged).is_some_and(|held| is_sealed(deed, untagged, &held.stored))
@@ -72,7 +79,28 @@ impl Common {
         Some((untagged, self.offer(env, untagged, |key| is_sealed(deed, untagged, key))))
     }
 
+    /// A recovery node's answer to a master's home, if it has the wrap of the key that the same call was given.
+    pub(in crate::stock) fn hand_on(
+        &self,
+        env: &Env,
+        asker: StockId,
+        asked: &Deed,
+    ) -> Option<ForwardingMessage> {
+        let claim = asked.claim()?;
+        let deed = self
+            .estates
+            .heirloom(env, &claim)
+            .filter(|own| own.call().is_some() && own.call() == asked.call())?;
+        deed.facts.issued.as_ref().filter(|issued| has_moved_to(env, issued, asker))?;
+        let heirloom = Heirloom { deed: deed.clone(), unmasked: self.estates.unmask(deed)? };
+        let visit = self.seeker.visits.get(claim.id.untagged()).cloned().unwrap_or_default();
+        Some(ForwardingMessage::HandedOn(claim, heirloom.into(), visit))
+    }
+
     fn offer(&mut self, env: &mut Env, untagged: KeyId, is_meant: impl Fn(&StoredKey) -> bool) -> Salvaged {
+        if self.estates.can_rebuild(env, untagged) {
+            return Salvaged::Awaited;
+        }
         let Self { ledger, serials, .. } = self;
         let stock = ledger.accounts.locate_own(env.me(), untagged).or(StockId::holding(untagged, env.me()));
         let Some(stock) = stock else { return Salvaged::Gone };
@@ -88,4 +116,11 @@ impl Common {
             (Presence::Finished | Presence::Lacking, _) => Salvaged::Gone,
         }
     }
+}
+
+/// Whether the key's master has lived at its source, and now lives at the asker.
+fn has_moved_to(env: &Env, issued: &Issued, asker: StockId) -> bool {
+    env.config.moves.of(&issued.master).zip(issued.id.origin()).is_some_and(|(history, (source, _))| {
+        history.home == asker.destination && history.former_homes().any(|home| home == source)
+    })
 }

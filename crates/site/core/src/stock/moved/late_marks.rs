@@ -25,9 +25,11 @@ impl Ledger {
             && (if refuses { was_laxer(env, stock, held) } else { !stored.refuses_single_path })
             && !stock.grade.shielded
             && history.homes_since(stock.source, untagged.serial()).any(|home| !ends.contains(&home));
-        // A recovery node asks the keepers of a wrap, and any other home the destination.
+        // A home asks the keepers of a wrap, and otherwise the destination. While the slave is away, it may ask the source.
         let has_heir = stored.wrap.as_ref().is_some_and(|wrap| wrap.heir.is_some());
-        let would_know = stock.destination == env.me() && held.is_own && !has_heir;
+        let may_have_been_away = self.accounts.predates_return(stock, untagged)
+            && stored.issued.as_ref().is_none_or(|it| env.config.moves.of(&it.slave).is_some());
+        let would_know = stock.destination == env.me() && held.is_own && !has_heir && !may_have_been_away;
         if may_be_fetched && !would_know {
             self.mark_single_path(env, stock, untagged);
         }

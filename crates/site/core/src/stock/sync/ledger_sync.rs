@@ -220,6 +220,7 @@ impl LedgerSync {
         if !shared.channel.leads && !sent.is_empty() {
             shared.send(LedgerMessage::Collected(sent));
         }
+        ledger.sweeps.on_peer_finishing(env.now, shared.id);
         ids.into_iter().for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
     }
 
