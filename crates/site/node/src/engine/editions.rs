@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use keybraid_config::{Editions, Loaded, MAX_EDITIONS};
-use keybraid_core::wire::{EditionsMessage, Packet};
-use keybraid_core::{Line, MILLISECOND, Machine, MachineId, Micros, SECOND};
+use keybraid_core::wire::{EditionsMessage, MachineMessage, Packet, RecoveryMessage};
+use keybraid_core::{Line, MILLISECOND, Machine, MachineId, Micros, Moves, SECOND};
 use tokio::sync::{mpsc, oneshot};
 
 use super::admission::Admission;
@@ -89,9 +89,19 @@ impl Inquiries {
         }
     }
 
-    pub fn on_message(&mut self, config: &Loaded, peers: &mut Peers, from: Line, message: EditionsMessage) {
+    pub fn on_message(
+        &mut self,
+        config: &Loaded,
+        moves: &Moves,
+        peers: &mut Peers,
+        from: Line,
+        message: EditionsMessage,
+    ) {
         match message {
-            EditionsMessage::Which(asked_at) => tell(config, peers, from, asked_at),
+            EditionsMessage::Which(asked_at) => {
+                tell_recoveries(config, moves, peers, from);
+                tell(config, peers, from, asked_at)
+            }
             EditionsMessage::Greeting(of, ids, checksum) => {
                 self.greetings.on_greeting(config, peers, [from.machine, of], (ids, checksum))
             }
@@ -133,7 +143,7 @@ impl Inquiries {
     }
 
     /// Asks, and answers the calls that need wait no longer. Returns when to do so again.
-    pub fn poll(&mut self, now: Micros, config: &Loaded, peers: &mut Peers) -> Micros {
+    pub fn poll(&mut self, now: Micros, config: &Loaded, machine: &Machine, peers: &mut Peers) -> Micros {
         let (held, look_at) = (&config.editions, self.greetings.poll(now, config, peers));
         if let Some([last, next]) = self.lookout.poll(now, config, peers) {
             for machine in last.into_iter().flatten().filter(|it| self.informants[it].is_ahead(held)) {
@@ -162,12 +172,21 @@ impl Inquiries {
                 .filter(|_| now >= since + SILENT_AFTER.min(doubt.within))
                 .inspect(|machine| _ = self.ahead.try_send(**machine));
             if is_sure && !is_owed || now >= since + doubt.within {
-                let _ = caller.send(is_sure);
+                let _ = caller
+                    .send(is_sure && !doubt.unrecovered.is_some_and(|it| machine.may_have_recovered(it)));
             } else {
                 self.waiting.push(Waiting { doubt, since, caller });
             }
         }
         if self.waiting.is_empty() { look_at.min(self.lookout.wake_at()) } else { now + ASK_SPACING }
+    }
+}
+
+/// No edition shows a recovery. So a machine tells of those in force ahead of each answer, on the same line.
+fn tell_recoveries(config: &Loaded, moves: &Moves, peers: &mut Peers, to: Line) {
+    for recovery in moves.refuges.recoveries().filter(|_| to.machine.node != config.core.id) {
+        let news = MachineMessage::Recovery(RecoveryMessage::Recovered(recovery.clone()).into());
+        peers.send(to.machine, Some(to.serial), &Packet::Machine(news).encode());
     }
 }
 

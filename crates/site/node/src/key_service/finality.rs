@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_config::Loaded;
-use keybraid_core::{NodeId, Refusal};
+use keybraid_core::{NodeId, Refuge, Refusal};
 use unicode_normalization::UnicodeNormalization;
 
 use super::{KeyService, Rejection};
@@ -34,6 +34,8 @@ pub(super) enum Needs {
     /// Their word is welcome, and the answer stands without it.
     Nobody(Vec<NodeId>),
     EachOf(Vec<NodeId>),
+    /// The same, where one is the master's recovery node, and must know of no recovery that has moved it there.
+    Unrecovered(Vec<NodeId>, Refuge),
     AnyOther,
 }
 
@@ -65,7 +67,7 @@ impl KeyService {
                 Vec::new()
             }
             _ if config.is_behind() => return Err(UNSURE),
-            Needs::EachOf(nodes) => {
+            Needs::EachOf(nodes) | Needs::Unrecovered(nodes, _) => {
                 let nodes = BTreeSet::from_iter(nodes.iter().filter(|node| **node != config.core.id));
                 // A node that is not in the map may have been added since.
                 nodes
@@ -78,8 +80,11 @@ impl KeyService {
         needed.retain(|group| !group.is_empty());
         asked.extend(needed.iter().flatten());
         let within = DEADLINE.saturating_sub(waited).max(LEAST_WAIT).as_micros() as u64;
-        let is_latest =
-            self.engine.has_latest(Doubt { asked: asked.into_iter().collect(), needed, within }).await;
+        let unrecovered = if let Needs::Unrecovered(_, refuge) = needs { Some(refuge) } else { None };
+        let is_latest = self
+            .engine
+            .has_latest(Doubt { asked: asked.into_iter().collect(), needed, unrecovered, within })
+            .await;
         let now: Arc<Loaded> = self.config.borrow().clone();
         let matters = |changed: &str| names.iter().any(|name| name.nfc().eq(changed.nfc()));
         match is_latest && now.agrees_with(config, matters) {

@@ -17,7 +17,8 @@ use crate::machine::replication::disk::Disk;
 use crate::quorum::is_quorum;
 use crate::wire::{MachineMessage, RecoveryMessage};
 use crate::{
-    Config, DamagedRecord, MILLISECOND, MachineId, Micros, Moves, NodeId, RecordKey, Recovery, SECOND, Secret,
+    Config, DamagedRecord, MILLISECOND, MachineId, Micros, Moves, NodeId, RecordKey, Recovery, Refuge,
+    SECOND, Secret,
 };
 
 /// News is repeated after the first, and then ever less often, up to the second.
@@ -149,6 +150,14 @@ impl News {
             let pause = (2 * pause).clamp(RETELL[0], RETELL[1]);
             self.next_telling = (port.time() + pause, pause);
         }
+    }
+}
+
+impl crate::Machine {
+    /// Whether any machine has told of a recovery that covers this refuge, even if its witnesses have yet to confirm that.
+    pub fn may_have_recovered(&self, refuge: Refuge) -> bool {
+        let news = &self.parts.recoveries.news;
+        news.all().chain(news.rumours.values()).any(|recovery| recovery.covers(refuge))
     }
 }
 
