@@ -1,7 +1,5 @@
 # S2568: rounds that the slave cannot finish fill the pair's quota, and stop a proxy or tunnel long after the repair
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the clients and the proxy.
 
 **Promises.** SVC33 (service returns within 30 s of the last fault), PXY4, TUN16.
@@ -19,6 +17,8 @@ With all defaults, 64 callers under one identity filled the quota in 13 minutes.
 
 **Cause.** Traced by the logs. `Master` in `crates/exchange/src/protocol/master.rs` takes a new key for each round, and forgets one that the slave refused. The quota counts from the last key collected. Once it is full, the slave is offered nothing that could clear it.
 
-**Fix.** Keep one uncollected key across failed rounds, and offer it again. Or, on `quota`, have the slave collect and discard the last ID.
+**Fix.** A pair that has been refused for 10 s gets one batch, and its collection empties the quota: see the [overdraft](../decisions/quota-overdraft.md). That serves every master, and not only our own programs.
 
-**Test.** `bugs/cases/s2568_failed_rounds_fill_the_quota.py`.
+**Cost.** A pair whose slave never collects takes one more batch every 10 s, within the overdraft's limits.
+
+**Test.** `a_full_quota_lets_a_batch_through_every_ten_seconds_and_its_collection_ends_the_refusals` and `slaves_that_never_collect_cost_a_bounded_number_of_keys`, in `crates/lab/sim/tests/scripted/delivery/quota.rs`. The fault search no longer excuses a full quota.

@@ -1,7 +1,5 @@
 # S2594: after a peer's outage, a master that sends tokens gets `quota` for all its pairs until the refused calls' keys expire
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** RTY12 (a refused call's keys count towards no quota), SVC33, B11.
@@ -18,6 +16,8 @@
 
 **Cause (read; the counts fit).** For a token, `decide_across` (`crates/site/node/src/key_service/crossing.rs`) marks the reply written before the export. While the peer is silent, `Peer::room_for_ours` refuses batches before the gateway has collected them. `on_exported` (`stock/ledger/finishing.rs`) only notes `Export::Refused`, so the keys stay counted, and reach ten quotas in `Pair::has_room`.
 
-**Fix.** On `Export::Refused`, count uncollected keys as unseen (`Pairs::on_unseen`), and as seen again at a retry. Any refusal before the gateway's collection does the same: an unreachable `api_listen` (S661's page guessed that), or a missing `gateway.toml`. S2595 is the far side's case.
+**Fix.** On each `Export::Refused`, a token's uncollected keys are stored as unseen, unless some try was served. So they count towards no quota, also after a retry or a restart. That covers every refusal before the gateway's collection. Whatever else fills a quota is left to the [overdraft](../decisions/quota-overdraft.md).
 
-**Test.** `bugs/cases/s2594_refused_exports_fill_the_masters_bound.py`.
+**Cost.** One more record for each such key. Unseen keys are limited only by the pause between new tokens, so past two quotas of them that pause is 10 s, where it was 1 s.
+
+**Test.** `keys_of_a_refused_export_fill_no_quota`, in `crates/lab/sim/tests/scripted/delivery/quota.rs`.

@@ -1,7 +1,5 @@
 # S2595: after a slow spell at the far gateway, all of a master's pairs stay stopped until keys that nobody was given expire
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** SVC33, B11, RTY12, and SVC11 for the reason.
@@ -18,6 +16,10 @@
 
 **Cause (read; the counts fit).** Each refused call's keys still cross, late. Under a token they are no other call's ready keys (`ready.rs`), and are never voided (`see_through`, `export.rs`). S627's `relieve` (`import.rs`) only passes pads, which still count towards the foreign master's ten quotas (`Pair::has_room`, `stock/ledger/pairs.rs`).
 
-**Fix.** The master's node knows which tokens it never served (`Export::Refused`). Void those keys abroad once GW9's minute is over, when no retry can get them. Meanwhile, slow a pair's new tokens as RTY12 does.
+**Fix.** The far gateway's node lets one batch through after 10 s of refusals. Once that is collected, the pair's earlier keys no longer count at the master's bound: see the [overdraft](../decisions/quota-overdraft.md). Our gateway does not resend a batch that met a full quota, since its master has been refused and it would take that room. The master is told `quota`.
 
-**Test.** `bugs/cases/s2595_refused_keys_fill_the_bound_abroad.py`.
+**Not chosen.** Voiding the keys of tokens that were never served. `Export::Served` is stored lazily, and a later home may have served the retry, so that could void a key which a master has.
+
+**Cost.** The keys that nobody was given stay abroad until they expire. A sender of release 0.5.0 still resends, so behind it a pair may need several turns of 10 s.
+
+**Test.** `keys_that_fill_a_masters_bound_stop_no_pair_once_a_later_one_is_collected`, in `crates/lab/sim/tests/scripted/delivery/quota.rs`. `a_batch_that_met_a_full_quota_abroad_takes_no_room_that_comes_later`, in `crates/site/gateway/src/search/stories.rs`.

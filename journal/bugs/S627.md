@@ -1,6 +1,6 @@
 # S627: calls that a slow peer refused fill the quota beyond a gateway, and stop the pair for an hour
 
-**Closed.** A pair whose quota has been full for 10 s gets room for one batch: its latest pads leave the quota, and can still be collected. The slave then passes the rest by collecting a new key. The bound of ten quotas for a master still holds. No key is voided for being unseen, since a master may have had it.
+**Closed.** A pair whose quota has been full for 10 s gets room for one batch: its latest pads leave the quota, and can still be collected. The slave then passes the rest by collecting a new key. The bound of ten quotas for a master still holds. No key is voided for being unseen, since a master may have had it. The core's [overdraft](../decisions/quota-overdraft.md) has since replaced this.
 
 **Found by** a model checking a record of clients' calls.
 

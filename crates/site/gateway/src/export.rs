@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use keybraid_etsi::StatusCode;
-use keybraid_types::Secret;
+use keybraid_types::{Refusal, Secret};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
@@ -25,6 +25,7 @@ use crate::{Crossing, Failure, Gateway, Kind, Pair, Route, lock};
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// It bounds what a peer can have stored by stating a long lifetime.
 const MOST_KEEP_S: u64 = 60 * 86_400;
+const QUOTA: Failure = Failure::Refused(Refusal::Quota);
 
 #[derive(Default)]
 pub struct Exports {
@@ -304,6 +305,10 @@ impl Gateway {
                 _ = self.unshelve(route, &[]).await;
                 return Err(Failure::UNREACHABLE);
             }
+            // It will take one batch in a while, which must be one that a master still waits for.
+            if reply.as_ref().is_some_and(is_quota_full) {
+                return Err(QUOTA);
+            }
             acks_in(reply).iter().for_each(|ack| self.state.exports.acknowledge(&batch.pair, ack));
             let pause = async {
                 match status {
@@ -359,6 +364,13 @@ impl Gateway {
         let (peer, ids) = (peer.settings.name.clone(), Vec::from_iter(ack.ids()));
         self.state.book.run(move |table| table.settle_voids(&pair, &peer, &ids)).await
     }
+}
+
+/// As a Keybraid says it. The standard has no such cause.
+fn is_quota_full(reply: &Answer) -> bool {
+    reply.status == StatusCode::SERVICE_UNAVAILABLE
+        && serde_json::from_slice::<serde_json::Value>(reply.body.expose())
+            .is_ok_and(|problem| problem["details"]["cause"] == QUOTA.to_string())
 }
 
 fn acks_in(reply: Option<Answer>) -> Vec<Ack> {

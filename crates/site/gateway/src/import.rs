@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use keybraid_tls::now_unix_s;
-use keybraid_types::{MAX_KEYS_PER_REQUEST, Refusal, Secret};
+use keybraid_types::{MAX_KEYS_PER_REQUEST, Secret};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Findings, Print, Row};
@@ -26,8 +26,6 @@ const ENTRIES_IN_AN_ERRAND: [usize; 2] = [32, 8];
 pub const GRACE: Duration = Duration::from_millis(20);
 /// A key is not called `relayed` with less of its life left, or than a quarter of it.
 const TIME_TO_COLLECT: Duration = Duration::from_secs(2);
-/// A pair whose quota is full gets room for one batch this often.
-const RELIEF_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Imports {
@@ -38,7 +36,6 @@ pub struct Imports {
     is_in_doubt: AtomicBool,
     /// The pairs whose last keys could not be brought to their slave's node.
     pub failing: Mutex<HashSet<Pair>>,
-    relieved: Mutex<HashMap<Pair, Instant>>,
 }
 
 /// A key as the peer has sent it.
@@ -141,9 +138,6 @@ impl Gateway {
             false => tokio::join!(vetting, issue()),
         };
         self.state.imports.is_in_doubt.store(vetting.is_err(), Relaxed);
-        if let Err(Failure::Refused(Refusal::Quota)) = pads {
-            self.relieve(route).await?;
-        }
         let pads = pads?;
         let pad_ids = Vec::from_iter(pads.iter().map(|(id, _)| *id));
         let Vetting { taken, known, twins } =
@@ -218,19 +212,6 @@ impl Gateway {
     /// Pads that hide nothing.
     fn give_up(&self, route: &Route, pads: Vec<Uuid>) {
         drop(self.ask_each(&route.gateway, route, &Task::GiveUp(pads)));
-    }
-
-    /// No master may have had the keys that fill the quota, and only a later key can show that, by being collected.
-    /// The core's bound on all of a master's keys still holds.
-    async fn relieve(&self, route: &Route) -> Result<(), Failure> {
-        let relieved = &self.state.imports.relieved;
-        if lock(relieved).entry(route.pair.clone()).or_insert_with(Instant::now).elapsed() >= RELIEF_EVERY {
-            lock(relieved).insert(route.pair.clone(), Instant::now());
-            let (rows, _) = self.ask_enough(route, Change::Unvoided { up_to: Uuid::max() }).await?;
-            let pads = BTreeSet::from_iter(rows.iter().filter_map(|row| row.pad));
-            self.host.pass(pads.into_iter().rev().take(MAX_KEYS_PER_REQUEST as usize).collect());
-        }
-        Ok(())
     }
 
     /// Brings keys that are stored here to the slave's node. A key has `failed` only once no book can give it out.

@@ -29,8 +29,6 @@ pub enum Excuse {
     SecondCopy,
     /// An ID is below one that the pair got while the call was under way, from another machine.
     Overtaken,
-    /// A pair gets no keys long after the last fault, since keys whose replies it lost fill its quota.
-    QuotaFull,
 }
 
 impl std::fmt::Display for Excuse {

@@ -171,7 +171,7 @@ impl Safety {
     }
 
     /// When enough keys will have expired or been reported to leave room for `wanted` more, if not yet.
-    pub fn quota_full_until_s(&self, now_s: f64, pair: u32, wanted: u32) -> Option<f64> {
+    fn quota_full_until_s(&self, now_s: f64, pair: u32, wanted: u32) -> Option<f64> {
         let mut counted: Vec<_> =
             self.counted(now_s, pair, identity).filter(|(until_s, _)| until_s.is_finite()).collect();
         counted.sort_by(|a, b| a.0.total_cmp(&b.0));

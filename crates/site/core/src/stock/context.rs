@@ -81,6 +81,7 @@ impl Common {
             let single_path = ids.iter().any(is_marked);
             return self.keepers.on_filled(env.now, number, (stock, ids), single_path);
         }
+        self.ledger.pairs.on_issuing(env, &order.request);
         let served = self.ledger.issue(env, &order.request, &ids);
         ids.iter().for_each(|id| self.ledger.accounts.tell_owner(env.now, stock, *id));
         self.events.push_back(StockEvent::Filled(order, ids, served));

@@ -146,6 +146,9 @@ pub async fn rekey(world: Arc<World>, number: usize, pair: Pair) {
             is_done = is_calm;
             break;
         }
+        if is_calm && !is_done {
+            world.judge().accuse(format!("{pair:?} got no keys long after the last fault"));
+        }
         if !answered.is_empty() && rng.random_bool(0.2) {
             let (token, first, born) = answered.swap_remove(rng.random_range(0..answered.len()));
             if let Ok(keys) = enc_keys(&world, number, &pair, Some(token)).await {

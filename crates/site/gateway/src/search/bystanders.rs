@@ -8,7 +8,7 @@ use super::applications::enc_keys;
 use super::repeats::has_no_standby;
 use super::stories::revoke_alice;
 use super::stranger::{new_key, pair, send, void};
-use super::world::{World, ms, pairs};
+use super::world::{PEER, World, ms, pairs};
 use super::{CALM, SETTLING, where_first};
 use crate::book::IDS_IN_A_VOID;
 use crate::messages::MAX_IDS;
@@ -90,4 +90,15 @@ fn a_pair_is_served_while_two_hundred_others_fail() {
             }
         });
     }
+}
+
+/// P2596.
+#[test]
+fn failing_pairs_leave_places_for_a_peers_other_keys() {
+    where_first(has_no_standby, async |world| {
+        let (_, gateway) = world.network(0).servers["gate"].run.clone().unwrap();
+        let peer = &gateway.state.peers[PEER];
+        let _held = Vec::from_iter(std::iter::from_fn(|| peer.admit(128, true).ok()));
+        assert!(peer.admit(MAX_IDS, false).is_ok());
+    });
 }

@@ -31,6 +31,8 @@ pub struct Core {
     revocations: HashMap<String, u32>,
     unfinished: BTreeMap<Uuid, Key>,
     tokens: HashMap<(Pair, Revoked, u64), Vec<Uuid>>,
+    /// A gateway that asks for pads is told that their pair's quota is full.
+    pub refuses_pads: bool,
     /// When each key was issued.
     pub births: HashMap<Uuid, Instant>,
 }

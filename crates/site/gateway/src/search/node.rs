@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use keybraid_etsi::{ClientError, Endpoint, StatusCode};
 use keybraid_https::Response;
+use keybraid_types::Refusal;
 use tokio::time::sleep;
 use uuid::Uuid;
 
@@ -190,7 +191,11 @@ impl Host for Run {
     }
 
     fn issue(self: Arc<Self>, pair: Pair, count: u32, _: u32) -> BoxFuture<'static, Result<Keys, Failure>> {
-        Box::pin(async move { self.call_core(|core| Ok(core.issue(&pair, count, None))).await })
+        let issue = move |core: &mut Core| match core.refuses_pads {
+            true => Err(Failure::Refused(Refusal::Quota)),
+            false => Ok(core.issue(&pair, count, None)),
+        };
+        Box::pin(async move { self.call_core(issue).await })
     }
 
     fn collect(

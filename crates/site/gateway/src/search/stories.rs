@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use keybraid_types::Refusal;
 use tokio::time::sleep;
 use uuid::{Builder, Uuid, Version};
 
@@ -267,5 +268,21 @@ fn every_pairs_latest_key_is_voided_before_any_pairs_old_ones() {
         for (pair, id) in latest {
             assert_eq!(dec_keys(world, 0, &pair, &[id], None).await.err(), Some(Failure::NotFound));
         }
+    });
+}
+
+/// S2595.
+#[test]
+fn a_batch_that_met_a_full_quota_abroad_takes_no_room_that_comes_later() {
+    where_first(has_no_standby, async |world| {
+        sleep(SETTLING).await;
+        world.network(1).core.refuses_pads = true;
+        let refusal = enc_keys(world, 0, &pairs()[0].1, Some(1)).await.err();
+        world.network(1).core.refuses_pads = false;
+        sleep(CALM).await;
+        assert_eq!(
+            (refusal, world.network(1).core.births.len()),
+            (Some(Failure::Refused(Refusal::Quota)), 0)
+        );
     });
 }

@@ -1,6 +1,6 @@
 //! Whom uncollected keys hold up.
 
-use keybraid_core::{AlarmKind, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
+use keybraid_core::{AlarmKind, Export, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
@@ -348,5 +348,90 @@ fn a_pair_is_counted_afresh_once_either_application_has_been_away() {
         crate::moves::relocate(&mut net, &mut mover, name, R1, home);
         net.within(2 * SECOND, |net| net.ask(&pair).is_ok());
         assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Quota));
+    }
+}
+
+/// Each pair asks once a second, and none collects. Returns how many keys each got.
+fn hoard_for(net: &mut Net, seconds: u32, pairs: &[Pair]) -> Vec<u32> {
+    let mut counts = vec![0; pairs.len()];
+    for _ in 0..seconds {
+        for (pair, count) in pairs.iter().zip(&mut counts) {
+            *count += net.ask(pair).map_or(0, |_| pair.request.count);
+        }
+        net.wait(SECOND);
+    }
+    counts
+}
+
+/// S2568.
+#[test]
+fn a_full_quota_lets_a_batch_through_every_ten_seconds_and_its_collection_ends_the_refusals() {
+    for node in [A, B] {
+        let (mut net, pair) = (with_quota(6), to_slave(0, node, 3));
+        assert_eq!(hoard_for(&mut net, 40, std::slice::from_ref(&pair)), [6 + 3 * 3]);
+        net.wait(10 * SECOND);
+        assert_eq!(refusal(&net.ask(&to_slave(0, node, 7))), Some(Refusal::Quota));
+        let calls = [(); 2].map(|()| net.begin_asking(&pair));
+        let [first, second] = calls.map(|call| net.finish_asking(&pair, call).unwrap());
+        assert_eq!(refusal(&second), Some(Refusal::Quota));
+        net.collect(&pair, &first.unwrap()).unwrap();
+        (0..10).for_each(|_| _ = net.rekey(&pair));
+    }
+}
+
+/// S2595.
+#[test]
+fn keys_that_fill_a_masters_bound_stop_no_pair_once_a_later_one_is_collected() {
+    for restart in [None, Some(DiskFate::Kept)] {
+        let mut net = with_quota(300);
+        let pairs = Vec::from_iter((0..10).map(|number| to_slave(number, B, 100)));
+        for (number, pair) in (0..).zip(pairs.iter().cycle().take(30)) {
+            net.ask(&pair.clone().with(|request| request.retry = Some([number; 16]))).unwrap();
+            net.wait(SECOND);
+        }
+        if let Some(disk) = restart {
+            net.restart(&[A], disk);
+            net.wait(5 * SECOND);
+        }
+        for pair in &pairs {
+            assert_eq!(refusal(&net.ask(pair)), Some(Refusal::Quota));
+        }
+        net.wait(10 * SECOND);
+        for pair in pairs.iter().flat_map(|pair| [pair; 4]) {
+            net.rekey(pair);
+            net.wait(SECOND / 2);
+        }
+    }
+}
+
+/// A pair's limit is four quotas, and a master's twenty. Neither ever stops a pair.
+#[test]
+fn slaves_that_never_collect_cost_a_bounded_number_of_keys() {
+    const LIFETIME_S: u32 = 1000;
+    for (slaves, most) in [(1, 4 * 1024), (12, 20 * 1024)] {
+        let limits = Limits { quota_keys: 1024, key_lifetime_s: LIFETIME_S.into(), ..Limits::default() };
+        let mut net = Net::warm_with(THREE_PATHS, limits);
+        let pairs = Vec::from_iter((0..slaves).map(|number| to_slave(number, B, 128)));
+        let halves = [(); 2].map(|()| hoard_for(&mut net, LIFETIME_S / 2, &pairs));
+        assert!(halves.concat().iter().sum::<u32>() <= most + 128 * slaves, "{halves:?}");
+        assert!(!halves[1].contains(&0), "{halves:?}");
+    }
+}
+
+/// S2594. Some calls are retried, and refused again.
+#[test]
+fn keys_of_a_refused_export_fill_no_quota() {
+    for (attempts, restart) in [(1, None), (2, None), (2, Some(DiskFate::Kept))] {
+        let (mut net, pair) = (with_quota(16), to_slave(0, B, 16));
+        for number in (0..16).flat_map(|number| vec![number; attempts]) {
+            let keys = net.ask(&pair.clone().with(|request| request.retry = Some([number; 16]))).unwrap();
+            net.world().report_export(A, &keys, Export::Refused);
+            net.wait(SECOND);
+        }
+        if let Some(disk) = restart {
+            net.restart(&[A], disk);
+            net.wait(5 * SECOND);
+        }
+        net.rekey(&pair);
     }
 }

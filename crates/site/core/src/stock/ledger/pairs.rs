@@ -11,6 +11,10 @@
 //!
 //! A key that a refused call took for its token is **unseen**. That is no fault of the master's, so it counts towards
 //! neither. A pair with many is only slowed while its calls go on being refused.
+//!
+//! A pair with no room is only slowed too, by its [`overdraft`].
+
+mod overdraft;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,12 +25,14 @@ use crate::{
     AlarmKind, AlarmSubject, AppName, FullQuota, Grade, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros,
     NodeId, SECOND,
 };
+use overdraft::Overdraft;
 
 /// Once a master's pairs together hold this many quotas, passed and unread keys included, each is left room for only a
 /// few batches of either kind. That bounds the memory that it can take, and its pairs that do collect carry on.
 const QUOTAS_PER_MASTER: u32 = 10;
 const SQUEEZED_QUOTA: u32 = 2 * MAX_KEYS_PER_REQUEST;
-/// A pair with more than a quota of unseen keys takes none for a new token within this long of leaving another.
+/// A pair with more than a quota of unseen keys takes none for a new token within this long of leaving another. With over
+/// two quotas, it waits as long as for an overdraft.
 const PAUSE_AFTER_UNSEEN: Micros = SECOND;
 
 /// A hub has too many for its cache, so this is all that a rekey touches if its slave reads on.
@@ -57,12 +63,15 @@ struct Others {
     last_unseen_at: Micros,
     /// The slave's node, and the number of keys that were refused, until there is room for them.
     refused: Option<(NodeId, u32)>,
+    overdraft: Overdraft,
 }
 
 #[derive(Default)]
 struct Master {
     keys: u32,
     pairs: u32,
+    /// Those that had no room at the last look.
+    refused_pairs: u32,
     /// Every slave whose pair has abandoned keys to spare, among some that no longer have.
     spare: BTreeSet<AppName>,
 }
@@ -70,6 +79,10 @@ struct Master {
 impl Others {
     fn counted(&self) -> u32 {
         (self.passed.len() + self.unread.len() + self.abandoned.len()) as u32
+    }
+
+    fn passed_and_unread(&self) -> [usize; 2] {
+        [self.passed.len(), self.unread.len()]
     }
 
     /// Its oldest abandoned key, unless it has only a few batches of them.
@@ -106,9 +119,24 @@ impl Pair {
         }
     }
 
+    /// Its slave has been sent this key.
+    fn pass_up_to(&mut self, id: KeyId) {
+        self.pass_before(Some(id));
+        if let Some(others) = &mut self.others {
+            others.overdraft.on_sent(id, others.passed_and_unread());
+        }
+    }
+
+    fn may_overdraw(&self, env: &Env, master: &Master, count: u32) -> bool {
+        let (limits, refused) = (&env.config.limits, self.others.as_ref().filter(|it| it.refused.is_some()));
+        count <= limits.quota_keys
+            && refused.is_some_and(|it| it.overdraft.is_due(env.now, limits, self.awaited.len(), master))
+    }
+
     fn has_room(&self, env: &Env, masters_keys: impl FnOnce() -> u32, count: u32) -> bool {
         let (quota, awaited) = (env.config.limits.quota_keys, self.awaited.len() as u32);
-        let (passed, unread) = self.others.as_ref().map_or((0, 0), |it| (it.passed.len(), it.unread.len()));
+        let [passed, unread] =
+            self.others.as_ref().map_or([0, 0], |it| it.overdraft.unexcused(it.passed_and_unread()));
         // The last reply on a kept connection stays unread until the next, so those have room of their own.
         let holds_few = awaited + passed as u32 + count <= SQUEEZED_QUOTA && unread as u32 <= SQUEEZED_QUOTA;
         awaited + count <= quota && (holds_few || masters_keys() < quota.saturating_mul(QUOTAS_PER_MASTER))
@@ -139,18 +167,32 @@ impl Pairs {
 
     pub fn exceeds_quota(&self, env: &Env, request: &IssueRequest) -> bool {
         let masters_keys = || self.masters.get(&request.master).map_or(0, |master| master.keys);
-        !self.pairs.get(&names_of(request)).unwrap_or(&Pair::default()).has_room(
-            env,
-            masters_keys,
-            request.count,
-        )
+        match self.pairs.get(&names_of(request)) {
+            None => !Pair::default().has_room(env, masters_keys, request.count),
+            Some(pair) => {
+                !pair.has_room(env, masters_keys, request.count)
+                    && !pair.may_overdraw(env, &self.masters[&request.master], request.count)
+            }
+        }
+    }
+
+    /// The request is about to be given keys.
+    pub fn on_issuing(&mut self, env: &Env, request: &IssueRequest) {
+        if let Some(pair) = self.pairs.get_mut(&names_of(request))
+            && !pair.has_room(env, || self.masters[&request.master].keys, request.count)
+        {
+            let last_issued = pair.last_issued;
+            pair.others().overdraft.on_drawn(env.now, last_issued, request.count);
+        }
     }
 
     /// Whether a call with a new token must wait, lest it leave yet more keys unseen.
     pub fn is_paused(&self, env: &Env, request: &IssueRequest) -> bool {
         self.pairs.get(&names_of(request)).and_then(|pair| pair.others.as_ref()).is_some_and(|others| {
-            others.unseen.len() as u32 > env.config.limits.quota_keys.max(SQUEEZED_QUOTA)
-                && env.now < others.last_unseen_at + PAUSE_AFTER_UNSEEN
+            let (unseen, quota) =
+                (others.unseen.len(), env.config.limits.quota_keys.max(SQUEEZED_QUOTA) as usize);
+            let pause = if unseen > 2 * quota { overdraft::PAUSE } else { PAUSE_AFTER_UNSEEN };
+            unseen > quota && env.now < others.last_unseen_at + pause
         })
     }
 
@@ -160,7 +202,9 @@ impl Pairs {
         // No slave can make room for more than a whole quota.
         let count = if request.count > env.config.limits.quota_keys { 1 } else { request.count };
         if pair.held() > 0 && !pair.has_room(env, || *masters_keys, count) {
-            pair.others().refused = Some((request.slave_node, count));
+            if pair.others().refused.replace((request.slave_node, count)).is_none() {
+                pair.others().overdraft.refused_since = env.now;
+            }
             env.set_alarm(AlarmKind::Quota, AlarmSubject::Node(request.slave_node), true);
         }
     }
@@ -266,7 +310,7 @@ impl Pairs {
             if let Some(id) = pair.take_uncollected(issued.id) {
                 pair.others().unread.insert(id);
             }
-            pair.pass_before(Some(issued.id));
+            pair.pass_up_to(issued.id);
         }
     }
 
@@ -313,7 +357,7 @@ impl Pairs {
             while others.abandoned_in_turn.pop_front_if(|id| !others.abandoned.contains(id)).is_some() {}
         }
         if ending != Ending::Expired {
-            pair.pass_before(Some(issued.id));
+            pair.pass_up_to(issued.id);
         }
         if was_counted {
             self.master_of(issued).keys -= 1;
@@ -323,10 +367,13 @@ impl Pairs {
 
     pub(super) fn expire(&mut self, env: &mut Env) {
         let mut alarms: BTreeMap<NodeId, bool> = BTreeMap::new();
+        self.masters.values_mut().for_each(|master| master.refused_pairs = 0);
         self.pairs.retain(|(name, _), pair| {
+            pair.others.iter_mut().for_each(|it| it.overdraft.shrink_to(it.passed_and_unread()));
             if let Some((node, count)) = pair.others.as_ref().and_then(|others| others.refused) {
                 let is_full = pair.held() > 0 && !pair.has_room(env, || self.masters[name].keys, count);
                 *alarms.entry(node).or_default() |= is_full;
+                self.masters.get_mut(name).expect("it has a pair").refused_pairs += u32::from(is_full);
                 pair.others().refused.take_if(|_| !is_full);
             }
             pair.others.take_if(|it| it.counted() == 0 && it.unseen.is_empty() && it.refused.is_none());
