@@ -180,9 +180,7 @@ impl Client {
         let client = self.client.lock().expect("nothing panics under it").take();
         let unreturned = self.unreturned.clone();
         self.start(async move {
-            if let Some(client) =
-                client.and_then(Arc::into_inner).filter(|_| keys_are_safe && unreturned.is_empty())
-            {
+            if let Some(client) = client.and_then(Arc::into_inner).filter(|_| keys_are_safe) {
                 client.close().await;
             }
             unreturned.clear();

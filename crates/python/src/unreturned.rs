@@ -49,11 +49,9 @@ impl Unreturned {
         if all.len() > MAX_COLLECTIONS {
             all.pop_front();
         }
-        all.iter_mut().rev().skip(MAX_CONNECTIONS).take(1).for_each(|(.., receipts)| receipts.clear());
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.all().is_empty()
+        if let Some((.., receipts)) = all.iter_mut().nth_back(MAX_CONNECTIONS) {
+            receipts.iter_mut().for_each(Receipt::reset_connection);
+        }
     }
 
     /// Resets their connections.
