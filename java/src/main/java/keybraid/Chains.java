@@ -1,6 +1,8 @@
 package keybraid;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.cert.CRL;
@@ -85,6 +87,7 @@ record Chains(
         for (int depth = 0; depth < path.size(); depth++) {
             X509Certificate link = path.get(depth);
             link.checkValidity();
+            require(!link.hasUnsupportedCriticalExtension(), link, "has an unknown critical extension");
             require(crls.stream().noneMatch(crl -> crl.isRevoked(link)), link, "is revoked");
             if (depth > 0) {
                 checkTerms(link, path.subList(0, depth), host);
@@ -108,11 +111,14 @@ record Chains(
         }
     }
 
-    /** It matches the CAs whose constraints allow all of the node's names. A wildcard stands for the host. */
+    /** It matches the CAs whose constraints allow all of the node's names. They include the host, which a wildcard may cover. */
     private static X509CertSelector namesOf(X509Certificate node, String host) throws CertificateException {
         var names = new ArrayList<List<?>>(Hosts.alternativeNames(node));
         names.add(List.of(DIRECTORY_NAME, node.getSubjectX500Principal().getEncoded()));
-        names.replaceAll(name -> name.get(1) instanceof String text && text.startsWith("*.") ? List.of(name.get(0), host) : name);
+        if (!Hosts.isAddress(host)) {
+            names.add(List.of(Hosts.DNS_NAME, host.replaceFirst("\\.$", "")));
+        }
+        names.replaceAll(name -> name.get(0).equals(Hosts.DNS_NAME) ? List.of(name.get(0), ia5String((String) name.get(1))) : name);
         var selector = new X509CertSelector();
         try {
             selector.setPathToNames(names.stream().<List<?>>map(name -> name.subList(0, 2)).toList());
@@ -120,6 +126,13 @@ record Chains(
             throw new CertificateException("its names cannot be held to its CA's constraints", cause);
         }
         return selector;
+    }
+
+    /** The selector takes a wildcard or an underscore only in an encoded name. */
+    private static byte[] ia5String(String name) {
+        byte[] text = name.getBytes(StandardCharsets.US_ASCII);
+        var encoded = ByteBuffer.allocate(text.length + (text.length < 128 ? 2 : 3)).put((byte) 0x16);
+        return (text.length < 128 ? encoded : encoded.put((byte) 0x81)).put((byte) text.length).put(text).array();
     }
 
     private static boolean isSelfIssued(X509Certificate certificate) {

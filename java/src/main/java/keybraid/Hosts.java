@@ -10,7 +10,7 @@ import java.util.Objects;
 
 /** Whether a certificate is for a host. The JDK's own check falls back to the common name, and refuses an underscore. */
 final class Hosts {
-    private static final int DNS_NAME = 2;
+    static final int DNS_NAME = 2;
     private static final int IP_ADDRESS = 7;
 
     private Hosts() {}
@@ -19,8 +19,12 @@ final class Hosts {
         return Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
     }
 
+    static boolean isAddress(String host) {
+        return host.matches("[0-9.]+|.*:.*");
+    }
+
     static void check(X509Certificate certificate, String host) throws CertificateException, UnknownHostException {
-        boolean isAddress = host.matches("[0-9.]+|.*:.*");
+        boolean isAddress = isAddress(host);
         String wanted = isAddress ? InetAddress.getByName(host).getHostAddress() : host.replaceFirst("\\.$", "");
         // It stands for one whole label, and needs two after it.
         String wildcard = isAddress ? wanted : wanted.replaceFirst("^[^.]+(?=\\.[^.]+\\.)", "*");
