@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keybraid_exchange::lines::{Delivery, NOT_AWAITED};
 use keybraid_exchange::protocol::{End, Event, Job, Message, Outcome, Record, Says, Step, Terms};
-use keybraid_exchange::{clock, fetch};
+use keybraid_exchange::{Fetcher, clock};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc::{Receiver, Sender};
@@ -53,7 +53,7 @@ impl Keeper {
     /// Returns when the inbox closes. It can be dropped and run again, and the ring keeps its keys meanwhile.
     pub async fn run(&mut self, account: &Account, master: Option<Master>) {
         let ([interval, max_age], is_master) = (account.common.times, master.is_some());
-        let shielded = master.as_ref().is_some_and(|it| it.shielded);
+        let fetcher = Fetcher::new(&self.peer, master.as_ref().is_some_and(|it| it.shielded));
         let mut line = master.map(|it| it.line);
         let (own, peer) = (account.name().to_string(), self.peer.clone());
         let (master, slave) = if is_master { (own, peer) } else { (peer, own) };
@@ -81,12 +81,7 @@ impl Keeper {
                 Step::Do(job) => {
                     let outcome = match job {
                         Job::Fetch { id, until } => {
-                            match timeout(
-                                clock::until(until),
-                                fetch(&account.client, &self.peer, id, shielded),
-                            )
-                            .await
-                            {
+                            match timeout(clock::until(until), fetcher.fetch(&account.client, id)).await {
                                 Ok(fetched) => {
                                     fetched.unwrap_or_else(|cause| Outcome::Failed(format!("{cause:#}")))
                                 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use keybraid_client::{Client, Uuid};
+use keybraid_exchange::Fetcher;
 use keybraid_https::listen;
 use keybraid_tls::{Credentials, Identity, Role, Trust, application_client, peer_server, read_pem};
 use rand::SeedableRng;
@@ -195,9 +196,9 @@ impl Agent {
             let turns = turns.entry((&tunnel.peer, max_rounds)).or_insert_with(new).clone();
             let keeper = Keeper {
                 name: name.clone(),
+                fetcher: Fetcher::new(&peer, tunnel.shielded),
                 peer,
                 wireguard: tunnel.wireguard_peer(),
-                shielded: tunnel.shielded,
                 turns,
                 shared: shared.clone(),
             };
@@ -299,7 +300,7 @@ struct Keeper {
     name: String,
     peer: String,
     wireguard: Option<WireGuardPeer>,
-    shielded: bool,
+    fetcher: Fetcher,
     turns: Arc<Turns>,
     shared: Arc<Shared>,
 }
@@ -401,7 +402,7 @@ impl Keeper {
 
     async fn fetch(&self, id: Option<Uuid>) -> Result<Outcome> {
         let _turn = self.turns.calls.acquire().await?;
-        keybraid_exchange::fetch(&self.shared.client, &self.peer, id, self.shielded).await
+        self.fetcher.fetch(&self.shared.client, id).await
     }
 }
 

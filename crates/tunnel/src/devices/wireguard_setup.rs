@@ -72,5 +72,7 @@ pub(crate) fn judge(
 }
 
 fn read(path: &Path) -> Result<File> {
-    File::parse(&Zeroizing::new(std::fs::read_to_string(path)?))
+    // `wg` takes a comment in any encoding.
+    let bytes = Zeroizing::new(std::fs::read(path)?);
+    File::parse(&Zeroizing::new(String::from_utf8_lossy(&bytes).into_owned()))
 }
