@@ -1,7 +1,5 @@
 # K2875: `storage-key` moves a key that was linked to another device into the bundle, without a word
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** B10, and the advice in `docs/storage.md#encryption-and-erasure` to keep the key "on another device, and change it".
@@ -18,6 +16,6 @@
 
 **Cause, traced.** `StorageKeyFile::next_path` (`crates/site/config/src/storage_key.rs`) is beside the link, not its target. `promote_next` renames that file over the link.
 
-**Fix.** Refuse when the key is a link out of its folder, and say to name the real path in `node.toml`. Following the link would not suit a Kubernetes Secret, whose files are all links. Look at `--wrap --keep` and `node.key.next` too, which I did not try.
+**Fix.** `storage-key` refuses a key that is a link out of its folder, and says to name that place in `node.toml`. That covers `--wrap --keep` too.
 
 **Test.** `bugs/cases/k2875_new_storage_key_leaves_its_device.py`.

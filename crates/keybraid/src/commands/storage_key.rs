@@ -55,6 +55,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.wrap.is_none() || config.formats.allows(AFTER_0_4),
         "release 0.4.0 cannot read a wrapped key, so run `keybraid admin finalise` first"
     );
+    // The node renames the next key over it, which would leave that beside the data.
+    let is_elsewhere = |target: PathBuf| {
+        !file.path.with_file_name("").canonicalize().is_ok_and(|folder| target.starts_with(folder))
+    };
+    ensure!(
+        !file.path.canonicalize().is_ok_and(is_elsewhere),
+        "{} is a link to another folder, so name that place as `storage_key` in node.toml first",
+        file.path.display()
+    );
     // The data may be under it already, so it is never written over.
     if let Some(next) = file.read_next()? {
         let is_as_asked = match next.wrapper {

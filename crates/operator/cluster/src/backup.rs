@@ -66,7 +66,10 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
             .append_path_with_name(path, path.strip_prefix(root)?)
             .with_context(|| format!("cannot read {}", path.display()))?;
     }
-    files::replace(&std::path::absolute(to)?, archive.into_inner()?)?;
+    ensure!(to != Path::new("-"), "a backup goes to a file, and not to standard output");
+    let target =
+        keybraid_tls::file_to_replace(to).with_context(|| format!("cannot write {}", to.display()))?;
+    files::replace(&std::path::absolute(target)?, archive.into_inner()?)?;
     Ok(paths.len())
 }
 

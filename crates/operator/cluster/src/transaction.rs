@@ -8,6 +8,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -17,6 +19,7 @@ use zeroize::Zeroizing;
 use crate::files;
 
 pub(crate) const LOCK: &str = "edit.lock";
+const QUIET_WAIT: Duration = Duration::from_secs(5);
 /// Whatever is in it can be thrown away.
 pub(crate) const SCRATCH: &str = "scratch.tmp";
 pub(crate) const COMMITTED: &str = "committed.tmp";
@@ -176,7 +179,19 @@ impl Transaction {
 /// Waits for any other edit to end, and finishes one that was cut short.
 pub(crate) fn lock(root: &Path) -> Result<File> {
     let file = files::lock_file(&root.join(LOCK))?;
-    file.lock().with_context(|| format!("cannot lock {}", root.display()))?;
+    let (locked, waiting) = mpsc::channel::<()>();
+    let folder = root.to_owned();
+    // Most waits are for an enrolment, and not worth a word.
+    let warn = move || {
+        if waiting.recv_timeout(QUIET_WAIT) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!("waiting for another command that is using {}", folder.display());
+        }
+    };
+    if file.try_lock().is_err() {
+        std::thread::spawn(warn);
+        file.lock().with_context(|| format!("cannot lock {}", root.display()))?;
+    }
+    drop(locked);
     finish(root).map(|()| file)
 }
 

@@ -100,3 +100,12 @@ pub fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
     };
     replace().map_err(|cause| Error::file(path, cause))
 }
+
+/// Where a path that a user has named leads. A rename would put a file in the place of a link, a pipe or a device.
+pub fn file_to_replace(path: &Path) -> std::io::Result<std::path::PathBuf> {
+    let target = if path.is_symlink() { path.canonicalize()? } else { path.into() };
+    match target.metadata() {
+        Ok(found) if !found.is_file() => Err(std::io::Error::other("it is not a regular file")),
+        _ => Ok(target),
+    }
+}

@@ -26,27 +26,39 @@ pub struct Args {
 
 /// Returns whether it is in force everywhere.
 pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
-    let (proposal, mut deployment) = (Proposal::read(&args.proposal)?, Deployment::open(dir)?);
-    let survey = pull::check_is_current(&deployment, manner.offline).await?;
-    let effects = proposal.effects(&deployment, &survey)?;
+    let proposal = Proposal::read(&args.proposal)?;
+    let review = async || {
+        let deployment = Deployment::open(dir)?;
+        let survey = pull::check_is_current(&deployment, manner.offline).await?;
+        anyhow::Ok((proposal.effects(&deployment, &survey)?, deployment, survey))
+    };
+    let check_machines = async || match &proposal {
+        Proposal::Order(order) => Operator::open(dir)?.check_order(order).await.map(|()| false),
+        Proposal::Change { files, .. } => finalise::check_all_know_formats(dir, files, manner.force).await,
+    };
+    let (effects, mut deployment, mut survey) = review().await?;
     for signer in proposal.signers()? {
         println!("Signed by {}, key {}", printable(&signer.to_string()), signer.key_id);
     }
     effects.iter().for_each(|line| println!("  {}", printable(line)));
-    let finalises = match &proposal {
-        Proposal::Order(order) => Operator::open(dir)?.check_order(order).await.map(|()| false)?,
-        Proposal::Change { files, .. } => finalise::check_all_know_formats(dir, files, manner.force).await?,
-    };
+    let mut finalises = check_machines().await?;
     if args.dry_run {
         return Ok(pull::has_been_told(&survey));
     }
-    let (approved, lacking) = proposal.approved_in(&deployment)?;
     if !args.yes {
+        proposal.approved_in(&deployment)?;
         ensure!(stdin().is_terminal(), "nothing was signed; to approve this, add --yes");
+        // A revocation must not wait for the answer, so the directory's lock goes, and all is checked again.
+        drop(deployment);
         write!(stdout(), "Approve? [y/N] ").and_then(|()| stdout().flush())?;
         let answer = stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was signed");
+        let later;
+        (later, deployment, survey) = review().await?;
+        ensure!(later == effects, "nothing was signed, since what it does has changed meanwhile");
+        finalises = check_machines().await?;
     }
+    let (approved, lacking) = proposal.approved_in(&deployment)?;
     if lacking > 0 {
         println!("{}", approved.put_forward(deployment.layout())?);
         return Ok(false);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use keybraid_cluster::{Departures, Deployment, Operator};
 use keybraid_core::{MachineId, Priority, Side};
 use keybraid_model::{App, Device, Link, Node};
-use keybraid_tls::replace_file;
+use keybraid_tls::{file_to_replace, replace_file};
 
 use super::Manner;
 use super::publish::{Publication, send};
@@ -266,7 +266,10 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
     let announce = |deployment: &Deployment| {
         notes.iter().for_each(|note| println!("{note}"));
         certificates::mention_requests(deployment);
-        signed.iter().try_for_each(|(path, cert): &(PathBuf, String)| replace_file(path, cert))?;
+        signed.iter().try_for_each(|(path, cert): &(PathBuf, String)| {
+            let target = file_to_replace(path).with_context(|| format!("cannot write {}", path.display()))?;
+            anyhow::Ok(replace_file(&target, cert)?)
+        })?;
         applied.iter().try_for_each(|file| deployment.remember_applied(file))
     };
     publication.publish(&mut deployment, &survey, announce).await

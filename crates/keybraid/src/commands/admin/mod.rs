@@ -158,7 +158,10 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
             let mut deployment = Deployment::open(dir)?;
             let survey = pull::check_is_current(&deployment, offline).await?;
             deployment.take_revocations(&survey)?;
-            print!("{}", deployment.export()?.to_toml());
+            let text = deployment.export()?.to_toml();
+            // Its reader may stop for as long as it likes, and others need the directory's lock.
+            drop(deployment);
+            print!("{text}");
             is_done = pull::has_been_told(&survey);
         }
         Action::Thaw { discard } => {
