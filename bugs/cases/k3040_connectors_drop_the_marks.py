@@ -15,10 +15,7 @@ def proxy_on_one_path(control: bool) -> Faults:
         host = net.new_host()
         inbound = f"listen = '{host}:{LISTEN}'\n[[inbound]]\nservice = 'db'\npeers = ['alice']\ntarget = '{host}:{TARGET}'"
         outbound = f"[[outbound]]\nservice = 'db'\naccept = '{host}:{ACCEPT}'\npeer = 'bob'\nconnect = '{host}:{LISTEN}'"
-        ends = {
-            "bob": ("east", inbound),
-            "alice": ("west", f"monitor_listen = '{host}:{MONITOR}'\n{outbound}"),
-        }
+        ends = {"bob": ("east", inbound), "alice": ("west", f"monitor_listen = '{host}:{MONITOR}'\n{outbound}")}
         if not control:
             net.must("retire-link", "west", "south")
         if not net.client("alice").insist("bob", "enc_keys").marks:

@@ -15,9 +15,7 @@ def saved_as_windows_1252(control: bool) -> Faults:
         sites = west, _ = Site.both(net)
 
         def save(site: Site, text: str) -> None:
-            (site.folder / "wg.conf").write_bytes(
-                f"# Zürich\n{text}".encode("utf-8" if control else "cp1252")
-            )
+            (site.folder / "wg.conf").write_bytes(f"# Zürich\n{text}".encode("utf-8" if control else "cp1252"))
             site.wg("setconf", site.folder / "wg.conf")
 
         for site in sites:

@@ -8,14 +8,8 @@ from bugs.rig import Faults, Net, bug, diamond, stage, up
 
 
 async def work(net: Net, abandoned: str, returned: str, control: bool) -> None:
-    files = {
-        "ca": net.dir / "ca.pem",
-        "cert": net.dir / "apps/bob.pem",
-        "key": net.dir / "apps/bob.key",
-    }
-    async with importlib.import_module("keybraid").AsyncClient(
-        net.urls("east"), **files
-    ) as bob:
+    files = {"ca": net.dir / "ca.pem", "cert": net.dir / "apps/bob.pem", "key": net.dir / "apps/bob.key"}
+    async with importlib.import_module("keybraid").AsyncClient(net.urls("east"), **files) as bob:
         await bob.status("alice")
         worker = asyncio.create_task(bob.collect_key("alice", abandoned))
         await asyncio.sleep(0)
@@ -31,12 +25,8 @@ async def work(net: Net, abandoned: str, returned: str, control: bool) -> None:
 def from_python(control: bool) -> Faults:
     """An earlier collection, of another key, was cancelled. In the control it was not."""
     with up(diamond()) as net:
-        abandoned, returned = (
-            key["key_ID"] for key in net.client("alice").issue("bob", number=2)
-        )
+        abandoned, returned = (key["key_ID"] for key in net.client("alice").issue("bob", number=2))
         asyncio.run(work(net, abandoned, returned, control))
-        again = net.client("bob").insist(
-            "alice", "dec_keys", {"key_IDs": [{"key_ID": returned}]}
-        )
+        again = net.client("bob").insist("alice", "dec_keys", {"key_IDs": [{"key_ID": returned}]})
         if again.status == 200:
             yield f"a key that was returned before `close` is given again, with the marks {again.marks}"

@@ -21,11 +21,7 @@ public class Program {
     }
 }
 """
-KEY = (
-    '{"keys": [{"key_ID": "11111111-1111-8111-8111-111111111111", "key": "'
-    + "A" * 43
-    + '="}]}'
-)
+KEY = '{"keys": [{"key_ID": "11111111-1111-8111-8111-111111111111", "key": "' + "A" * 43 + '="}]}'
 REPLY = f"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {len(KEY)}\r\n\r\n{KEY}".encode()
 HOST, GSON = "127.0.0.1", "/usr/share/java/gson.jar"
 CA, ADDRESS = "basicConstraints=critical,CA:TRUE", f"subjectAltName=IP:{HOST}"
@@ -43,39 +39,26 @@ class Case(NamedTuple):
 
 CASES = {
     "a wildcard beside the address": Case(KEPT, f"{ADDRESS},DNS:*.example.test", "*."),
-    "an underscore beside the address": Case(
-        KEPT, f"{ADDRESS},DNS:key_node.example.test", "_"
-    ),
+    "an underscore beside the address": Case(KEPT, f"{ADDRESS},DNS:key_node.example.test", "_"),
     "a root with an unknown critical extension": Case(
-        f"{CA} 1.2.3.4=critical,ASN1:NULL",
-        ADDRESS,
-        " 1.2.3.4=critical,ASN1:NULL",
-        False,
+        f"{CA} 1.2.3.4=critical,ASN1:NULL", ADDRESS, " 1.2.3.4=critical,ASN1:NULL", False
     ),
 }
 
 
 def certify(folder: Path, name: str, extensions: str, *signer: str) -> None:
-    added = [
-        word for extension in extensions.split() for word in ("-addext", extension)
-    ]
+    added = [word for extension in extensions.split() for word in ("-addext", extension)]
     words = f"req -x509 -config /dev/null {NEW_KEY} -keyout {name}.key -out {name}.pem -subj /CN={name}"
     must(run("openssl", *words.split(), *added, *signer, cwd=folder))
 
 
 def serve(folder: Path) -> str:
-    tls, listener = (
-        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER),
-        socket.create_server((HOST, 0)),
-    )
+    tls, listener = (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), socket.create_server((HOST, 0)))
     tls.load_cert_chain(folder / "node.pem", folder / "node.key")
 
     def answer() -> None:
         while True:
-            with (
-                suppress(OSError),
-                tls.wrap_socket(listener.accept()[0], server_side=True) as link,
-            ):
+            with suppress(OSError), tls.wrap_socket(listener.accept()[0], server_side=True) as link:
                 while link.recv(1 << 16):
                     link.sendall(REPLY)
 
@@ -87,51 +70,16 @@ def serve(folder: Path) -> str:
 def beside_the_rust_client(control: bool) -> Faults:
     classes = scratch()
     (classes / "Program.java").write_text(PROGRAM)
-    must(
-        run(
-            "javac",
-            "-cp",
-            GSON,
-            "-d",
-            classes,
-            classes / "Program.java",
-            *ROOT.glob("java/src/main/java/keybraid/*.java"),
-        )
-    )
+    must(run("javac", "-cp", GSON, "-d", classes, classes / "Program.java", *ROOT.glob("java/src/main/java/keybraid/*.java")))
     for what, case in CASES.items():
         folder, left_out = scratch(), case.trigger * control
         certify(folder, "ca", case.ca.replace(left_out, ""))
-        certify(
-            folder,
-            "node",
-            case.node.replace(left_out, ""),
-            "-CA",
-            "ca.pem",
-            "-CAkey",
-            "ca.key",
-        )
+        certify(folder, "node", case.node.replace(left_out, ""), "-CA", "ca.pem", "-CAkey", "ca.key")
         # The server asks for no certificate, so any will do.
-        url, ca, cert, key = (
-            serve(folder),
-            folder / "ca.pem",
-            folder / "node.pem",
-            folder / "node.key",
-        )
+        url, ca, cert, key = (serve(folder), folder / "ca.pem", folder / "node.pem", folder / "node.key")
         is_good = case.is_good or control
-        rust = keybraid(
-            "key", "--url", url, "--ca", ca, "--cert", cert, "--key", key, "new", "bob"
-        )
+        rust = keybraid("key", "--url", url, "--ca", ca, "--cert", cert, "--key", key, "new", "bob")
         stage((rust.returncode == 0) == is_good, f"{what}: {rust.stdout}{rust.stderr}")
-        java = run(
-            "java",
-            "-XX:-UsePerfData",
-            "-cp",
-            f"{classes}:{GSON}",
-            "Program",
-            url,
-            ca,
-            cert,
-            key,
-        )
+        java = run("java", "-XX:-UsePerfData", "-cp", f"{classes}:{GSON}", "Program", url, ca, cert, key)
         if (java.returncode == 0) != is_good:
             yield f"with {what}, only {'Rust' if is_good else 'Java'} takes the key"

@@ -16,12 +16,7 @@ def from_ipsec_to_wireguard(control: bool) -> Faults:
             site.start_strongswan()
             site.write_settings(site.ipsec(), INTERVAL_S, MAX_AGE_S)
             site.start_agent()
-        wait_for(
-            "the IPsec tunnel",
-            lambda: (
-                west.metric("keyed") and east.metric("keyed") and west.reaches_far_end()
-            ),
-        )
+        wait_for("the IPsec tunnel", lambda: west.metric("keyed") and east.metric("keyed") and west.reaches_far_end())
         for site in sites:
             site.end("agent")
             site.start_wireguard(site.wireguards_file())
@@ -30,15 +25,9 @@ def from_ipsec_to_wireguard(control: bool) -> Faults:
             if control:
                 site.load("")
             site.start_agent()
-        wait_for(
-            "the old sessions to end",
-            lambda: not any(it.swanctl("--list-sas").stdout for it in sites),
-        )
+        wait_for("the old sessions to end", lambda: not any(it.swanctl("--list-sas").stdout for it in sites))
         wait_for("WireGuard's key", lambda: all(it.metric("keyed") for it in sites))
         if not within(10, west.reaches_far_end):
-            print(
-                west.run("ip", "route", "show", "table", "all").stdout,
-                west.run("ip", "xfrm", "policy").stdout,
-            )
+            print(west.run("ip", "route", "show", "table", "all").stdout, west.run("ip", "xfrm", "policy").stdout)
             left = west.swanctl("--list-pols").stdout.split()[:2]
             yield f"the WireGuard tunnel is keyed, and passes nothing. strongSwan still has {left}"

@@ -9,10 +9,7 @@ def while_its_node_was_down(control: bool) -> Faults:
     with deploy(diamond()) as net:
         second = net.second_directory()
         net.stop("west")
-        stage(
-            net.admin("renew", "--node", "west").returncode == 1,
-            "the renewal reached a stopped node",
-        )
+        stage(net.admin("renew", "--node", "west").returncode == 1, "the renewal reached a stopped node")
         net.start("west")
         net.settle()
         if control:

@@ -11,10 +11,7 @@ INTERVAL_S, MAX_AGE_S = 2, 6
 
 def with_lab(site: Site, extra: str) -> str:
     lab = (
-        site.ipsec()
-        .replace('["10.', '["10.1')
-        .replace('"site', '"lab')
-        .replace("children.net = {", f"children.net = {{{extra}")
+        site.ipsec().replace('["10.', '["10.1').replace('"site', '"lab').replace("children.net = {", f"children.net = {{{extra}")
     )
     connect = "connect = '127.0.0.1:7402'" if site.name == "west" else ""
     return f"{site.ipsec()}\n[[tunnel]]\nname = 'lab'\npeer = '{site.peer}'\n{connect}\n{lab}"
@@ -26,24 +23,13 @@ def in_a_mark(control: bool) -> Faults:
     with up(diamond()) as net:
         sites = west, _ = Site.both(net)
         for site in sites:
-            must(
-                site.run("ip", "address", "add", f"10.1{site.here}.0.1/32", "dev", "lo")
-            )
+            must(site.run("ip", "address", "add", f"10.1{site.here}.0.1/32", "dev", "lo"))
             site.start_strongswan()
             site.write_settings(with_lab(site, ""), INTERVAL_S, MAX_AGE_S)
             site.start_agent()
-        wait_for(
-            "both tunnels",
-            lambda: (
-                all(it.metric("keyed") == 2 for it in sites) and west.reaches_far_end()
-            ),
-        )
+        wait_for("both tunnels", lambda: all(it.metric("keyed") == 2 for it in sites) and west.reaches_far_end())
         time.sleep(1)
-        west.write_settings(
-            with_lab(west, f"{'priority' if control else 'mark_in'} = '0x1O',"),
-            INTERVAL_S,
-            MAX_AGE_S,
-        )
+        west.write_settings(with_lab(west, f"{'priority' if control else 'mark_in'} = '0x1O',"), INTERVAL_S, MAX_AGE_S)
         if west.check().returncode:
             return
         west.end("agent")
