@@ -1,7 +1,5 @@
 # S2650: a recovery node is accepted for a site that can never be recovered, and nothing says so
 
-**Known issue.** No fix has landed.
-
 **Found by** a model tracing the search's seeds.
 
 **Promise:** `docs/recovery.md`: an application with a recovery node is served there about 5 s after its home is lost. Its limits do ask for two witnesses, but the operator did not choose them and is not told.
@@ -14,8 +12,8 @@
 
 **Cause (traced).** `Candidates::witnesses` (`model/src/witnesses.rs`) takes no witness beyond `reach_km`, even if that leaves one. `Parts::wanted_guard` then drops the guard in silence, and `deployment/applications.rs` does not look at the witnesses.
 
-**Fix (not built).** Refuse `--recovery` for a home with under two witnesses, and raise an alarm while a node has such applications and no guard. Or give such a home a far witness.
+**Fix.** `enrol`, `apply` and `bundle` refuse a new recovery node for a home with under two witnesses. A site that has such applications and comes down to one, by whatever change, raises `no-recovery`.
 
-**Elsewhere (by reading).** `apply`, `retire-node` and `replace-witnesses` can bring a guarded site down to one witness too.
+Giving it a far witness unasked was not taken, since each of its views would then wait for another city.
 
 **Test.** `bugs/cases/s2650_recovery_with_one_witness.py`.

@@ -52,6 +52,9 @@ pub struct Refuges {
 }
 
 impl Refuges {
+    /// No other node would believe a sole witness that a site is lost.
+    pub const LEAST_WITNESSES: usize = 2;
+
     pub fn of(&self, application: &str) -> Option<Refuge> {
         self.by_name.get(application).copied()
     }
@@ -83,7 +86,7 @@ impl Refuges {
     }
 
     /// The highest stamp of those that are still at `home`.
-    pub(crate) fn guard(&self, home: NodeId) -> Option<u64> {
+    pub fn guard(&self, home: NodeId) -> Option<u64> {
         self.last_stamp(home).filter(|stamp| self.recoveries.get(&home).is_none_or(|it| it.up_to < *stamp))
     }
 

@@ -187,7 +187,14 @@ impl Deployment {
         self.check_form(app)?;
         let Some(recovery) = &app.recovery else { return Ok(()) };
         ensure!(recovery != home, "{:?} needs a recovery site other than its own node, {home:?}", app.name);
-        self.check_may_recover(&app.name, recovery)
+        self.check_may_recover(&app.name, recovery)?;
+        let earlier = self.place(&app.name).ok().map(|place| &self.applications[place]);
+        // A network that has such an application already must still be able to apply its file.
+        if earlier.is_none_or(|it| it.recovery != app.recovery) {
+            self.check_can_be_recovered(self.node_id(home)?)
+                .with_context(|| format!("{:?} cannot have a recovery site", app.name))?;
+        }
+        Ok(())
     }
 
     pub(super) fn check_may_recover(&self, name: &str, node: &str) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use keybraid_config::{MapNode, NetworkMap, NodeSettings};
-use keybraid_core::NodeId;
+use keybraid_core::{NodeId, Refuges};
 use keybraid_model::{Candidate, Candidates};
 
 use super::Deployment;
@@ -43,6 +43,17 @@ impl Deployment {
             return Ok(Vec::new());
         }
         self.improve_witnesses(true)
+    }
+
+    /// A node that is new in this change has yet to be given its witnesses.
+    pub(super) fn check_can_be_recovered(&self, node: NodeId) -> Result<()> {
+        anyhow::ensure!(
+            self.read_settings(node.into())?.witnesses.len() >= Refuges::LEAST_WITNESSES
+                || candidates(&self.map)?.witnesses(node).len() >= Refuges::LEAST_WITNESSES,
+            "{:?} has under two witnesses. Add a node near it, or list far ones as `witnesses` in its node.toml",
+            self.name(node)
+        );
+        Ok(())
     }
 
     /// Copies into the map the witnesses of each node that may be recovered, so that all know whose word to take for that.
