@@ -104,17 +104,23 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2146](K2146.md): after a lost disk, read keys beyond a stock's newest 2,048 stayed stored until they expired
 - [K2322](K2322.md): after two moves, a collected key can stay stored at its slave's former home
 - [K2401](K2401.md): a key that was dropped while it was being sent again was later shipped with no bytes
-- [K2503](K2503.md) (**open**): `revoke` does not erase uncollected keys within a lost site
+- [K2503](K2503.md): `revoke` does not erase uncollected keys within a lost site
 - [K2530](K2530.md): after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
 - [K2531](K2531.md) (**open**): a restart undoes a lower `key_lifetime_s` for keys that were issued under it
 - [K2532](K2532.md) (**open**): one late collection and one orderly restart start the minute again for all newer keys that were read under a token
 - [K2567](K2567.md): a reload that lowers the proxy's `max_age_s` does not bind the key in force
 - [K2651](K2651.md): a key outlives its lifetime by ten minutes once its master's node has lost its disk
-- [K2852](K2852.md) (**open**): `revoke` does not erase keys that came back from a stopped copy
+- [K2852](K2852.md): `revoke` does not erase keys that came back from a stopped copy
 - [K2853](K2853.md) (**open**): after a move, a new key from one master starts the minute again for another master's read keys
 - [K2857](K2857.md) (**open**): a move starts the minute again if the master's node is away for 30 s
 - [K2871](K2871.md) (**open**): 0.4.0's `finalise` skips the upgrade's steps, and a foreign slave gets one key under two IDs
-- [K2875](K2875.md) (**open**): `storage-key` moves a key that was linked to another device into the bundle, without a word
+- [K2875](K2875.md): `storage-key` moves a key that was linked to another device into the bundle, without a word
+- [K3021](K3021.md): after two plain moves, a key that was read under a token is given to any other call
+- [K3024](K3024.md): moving a master to the recovery node revives a lost site's finished key
+- [K3040](K3040.md): the proxy and the tunnel agent use single-path keys, and say nothing of it
+- [K3045](K3045.md): one byte that is not UTF-8 in WireGuard's file stops the agent from barring an unsafe layout
+- [K3063](K3063.md): after one cancelled collection, Python's `close` leaves other keys to be collected again
+- [K3201](K3201.md) (**open**): after a site is lost with no recovery, a key that was read there under a token can go to another call
 
 ## Saved data is lost
 
@@ -311,6 +317,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2856](L2856.md) (**open**): `retire-node` loses a key within a silent node, if its one neighbour is back on a very recent copy
 - [L2870](L2870.md): applying the Kubernetes manifests takes running pods' keys away, so they cannot start again
 - [L2872](L2872.md): Python's `close` finishes a key that a cancelled collection never returned
+- [L3023](L3023.md): moving a master to the recovery node loses an acknowledged key of a lost site
+- [L3042](L3042.md): `backup` to a link or a pipe exits with 0, and the archive does not get there
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -424,6 +432,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A2449](A2449.md): a slave abroad can collect a key again after its master's revocation
 - [A2592](A2592.md): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
 - [A2873](A2873.md): the Java client takes keys from servers whose certificates the Rust client refuses
+- [A3047](A3047.md): `revoke` waits in silence while `approve` asks its question, or `export` is in a pager
 
 ## Wrong answers
 
@@ -677,6 +686,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2874](W2874.md) (**open**): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
 - [W2876](W2876.md) (**open**): `node --check` and `doctor` pass a storage key that does not open the data
 - [W2878](W2878.md) (**open**): between a move's two proposals, a slave does collect new keys, against the manual
+- [W3044](W3044.md) (**open**): a gateway's machine with no `gateway.toml` passes every check, and counts as cover
+- [W3061](W3061.md): after more than 256 collections at once, the Python client gives a replayed ID its key again, with no mark
 
 ## Replies that are lost
 
@@ -768,7 +779,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S85](S85.md): a host with a final dot matched no certificate
 - [S86](S86.md): the reserve file held no space where zeros are free
 - [S87](S87.md): a device with old cipher suites gave no key, and nothing said why
-- [S88](S88.md) (**open**): a shielded pair within a site gets no keys if it asks for too many and all other sites are far
+- [S88](S88.md): a shielded pair within a site gets no keys if it asks for too many and all other sites are far
 - [S89](S89.md): a node never starts serving on lines that break within each piece
 - [S90](S90.md) (**open**): a site among a minority of its witnesses stops if its standby restarts
 - [S95](S95.md): a machine that had given way would not relieve its partner for a minute
@@ -888,19 +899,20 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2415](S2415.md): when thousands of callers reconnect together, calls hang at the door
 - [S2417](S2417.md) (**open**): one short stall of the standby, and then a kill, stops the site
 - [S2418](S2418.md) (**open**): a cut that reaches the partner first stops the site, even before the machine dies
+- [S2424](S2424.md) (**open**): a pair gets no keys after the faults have ended
 - [S2560](S2560.md): one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
 - [S2564](S2564.md): a full proxy with many services runs out of open files, and then stops for good
 - [S2566](S2566.md): the proxy never notices that a program's machine has gone, and defeats the other program's keepalive
-- [S2568](S2568.md) (**open**): rounds that the slave cannot finish fill the pair's quota, and stop a proxy or tunnel long after the repair
+- [S2568](S2568.md): rounds that the slave cannot finish fill the pair's quota, and stop a proxy or tunnel long after the repair
 - [S2572](S2572.md): when the calling proxy stops, a target with unread input is never reset, and its write hangs
-- [S2594](S2594.md) (**open**): after a peer's outage, a master that sends tokens gets `quota` for all its pairs until the refused calls' keys expire
-- [S2595](S2595.md) (**open**): after a slow spell at the far gateway, all of a master's pairs stay stopped until keys that nobody was given expire
+- [S2594](S2594.md): after a peer's outage, a master that sends tokens gets `quota` for all its pairs until the refused calls' keys expire
+- [S2595](S2595.md): after a slow spell at the far gateway, all of a master's pairs stay stopped until keys that nobody was given expire
 - [S2599](S2599.md) (**open**): a slow device that keeps up with its link gives no key at all while it has a backlog
 - [S2620](S2620.md) (**open**): a `renew` that misses a machine with its key in an HSM blocks that machine's renewals, and every later change exits with 1
 - [S2626](S2626.md) (**open**): `replace` exits with 0 but makes a bundle that cannot start, if `node.toml` names the machine's key by a URI
 - [S2627](S2627.md): two machines that run `storage-key --wrap` at once can leave one, which exited with 0, unable to open its data
 - [S2629](S2629.md): once a lost site is retired, moving either application stops retries for its keys within the site
-- [S2650](S2650.md) (**open**): a recovery node is accepted for a site that can never be recovered, and nothing says so
+- [S2650](S2650.md): a recovery node is accepted for a site that can never be recovered, and nothing says so
 - [S2700](S2700.md) (**open**): calls hang for seconds in a takeover by a machine that restarted 3 s before
 - [S2730](S2730.md): the disruption budget lets a site's second machine be evicted while its first has no pod
 - [S2731](S2731.md) (**open**): eight calls that an outage has left waiting keep a machine from its token after that is back
@@ -912,7 +924,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2739](S2739.md) (**open**): the package's upgrade fails if a tunnel agent's PIN is a systemd credential
 - [S2740](S2740.md) (**open**): after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
 - [S2821](S2821.md): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
-- [S2822](S2822.md) (**open**): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
+- [S2822](S2822.md): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
+- [S3041](S3041.md) (**open**): an IPsec tunnel that is taken out of the file drops its subnets' traffic until strongSwan is reloaded
+- [S3043](S3043.md) (**open**): after another copy renews a node that is down, this copy can send that node no settings
+- [S3046](S3046.md) (**open**): a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1037,7 +1052,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2432](P2432.md) (**open**): a paused hub's long refusals could not be staged
 - [P2433](P2433.md) (**open**): clients stay with the standby, and ask an heir too late
 - [P2435](P2435.md) (**open**): at 70% of the peak, a stall of 60 to 150 ms costs thousands of rekeys
-- [P2502](P2502.md) (**open**): after a recovery and a move, a retry for a key within the lost site gets only `catching_up`
+- [P2502](P2502.md): after a recovery and a move, a retry for a key within the lost site gets only `catching_up`
 - [P2561](P2561.md): new connections are reset, not kept waiting, while only the called proxy lacks a key
 - [P2563](P2563.md): one dead handshake shuts the Java client out of a healthy node for 10 s
 - [P2569](P2569.md): a caller that no `[[inbound]]` lists waits 15 s, and the called proxy logs nothing
@@ -1060,8 +1075,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2795](P2795.md) (**open**): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
 - [P2796](P2796.md) (**open**): bulk is refused at 90% of the bound, although every link holds two minutes of key
 - [P2820](P2820.md): when a backlog is revoked or expires at once, all other pairs at its site stop for seconds
-- [P2823](P2823.md) (**open**): a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
+- [P2823](P2823.md): a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
 - [P2877](P2877.md) (**open**): a wrapped `second-mask.key` in the directory makes its node refuse each change of the map
+- [P3022](P3022.md): a dead key gets `catching_up` for good if its ID is from the master's recovery node
+- [P3025](P3025.md): a moved master's retry waits for the slave's dead site, although the key's source is running
+- [P3062](P3062.md): under a CA with name constraints, the Java client refuses good certificates that 0.5.0 took
+- [P3200](P3200.md) (**open**): a retry away from its slave's home waits, if one keeper of a lost site's key never got its deposit
 
 ## Checks that judge wrongly
 
