@@ -1,7 +1,5 @@
 # W2851: a retry gets a second key after the new home's lifetime, while the first still waits
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the core.
 
 **Promise broken.** RTY17 and RTY8, read with KEY21: the node that issued a key decides its lifetime. RTY1 allows new keys after `key_lifetime_s`, and does not say whose. W786's page likens that to keys that have expired.
@@ -14,10 +12,12 @@
 
 **How often.** 3 of 3. With an hour everywhere, it held in 2 of 2.
 
-**Cause,** by reading; the time fits. `Stays::expire` (`crates/site/core/src/stock/deeds/stays.rs`) ends a doubt by this node's own `limits.key_lifetime_s`. The keys were issued under the former home's.
+**Cause.** `Stays::expire` (`crates/site/core/src/stock/deeds/stays.rs`) ends a doubt by this node's own `limits.key_lifetime_s`. The keys were issued under the former home's.
 
-**Fix.** Use the former home's `longest_key_lifetime_s` from the signed map, or 3,600 if it has none, as `retire-node` does.
+**Fix.** `Config::longest_lifetime_s` gives the longest lifetime that the map has signed for a node, or 3,600 s. A doubt ends by the former home's. A key may outlast that after a restart, but a retry was promised the same keys only for its lifetime.
 
-**Elsewhere,** not run: `Overwritten::review` also uses only the present setting, so a fall may end a waiting key early there. And a key that the old home issued after a restart or rise lasts longer still.
+The same mistake was in two more places. A node that waits for a silent keeper after a blackout went by its present setting, and now goes by its longest. `Overwritten::review` did too, and now goes by the terms on the key's former disk, or after a restart by its source's longest.
 
-**Test.** `bugs/cases/w2851_doubt_ends_before_the_keys.py`.
+**Cost.** The map signs nothing below 3,600 s. So in a network with shorter lifetimes those two waits now last an hour, and an overwritten key can stay that long on a machine that has restarted.
+
+**Tests.** `its_recorder_is_waited_for_although_…` in `crates/lab/sim/tests/scripted/moves/tokens.rs`, `a_keeper_that_stays_silent_after_a_blackout_…` in `keepers/deposits.rs`, and `a_key_that_a_copy_has_overwritten_…` in `copies/leftovers.rs`. The first two had the wait end by the present setting. They now give that 5 s, sign 20 s, and keep their limits.

@@ -562,3 +562,27 @@ async fn a_silent_node_is_not_retired_on_the_word_of_a_trail_that_is_shorter_tha
     fleet.admin("evacuate west --to north --stopped");
     fleet.admin("retire-node west").fails(2, "the trail of \"east\" goes back less than 3600 s");
 }
+
+/// L2856. The recorder's disk may be a copy from before a key, too recent for its witnesses to notice.
+#[tokio::test]
+async fn nor_on_that_of_a_recorder_that_has_restarted() {
+    let mut fleet = Fleet::start(&sites()).await;
+    finish(&fleet.app_at("bob", "east"), &issue(&fleet, "alice", "bob").await).await;
+    let others = ["north", "south", "east"];
+    fleet.kill(&["west"]);
+    fleet.kill(&others);
+    fleet.revive(&others);
+    let answer =
+        async || fleet.operator().statuses().await.iter().filter(|(_, report)| report.is_ok()).count();
+    until("they answer", async || answer().await == others.len()).await;
+    until("its applications have left", async || {
+        fleet.admin("evacuate west --to north --stopped").code == Some(0)
+    })
+    .await;
+    until("it names the recorder", async || {
+        let refusal = fleet.admin("retire-node west");
+        assert_eq!(refusal.code, Some(2), "{refusal:?}");
+        refusal.stderr.contains("is silent or has restarted")
+    })
+    .await;
+}

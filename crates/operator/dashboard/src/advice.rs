@@ -68,7 +68,15 @@ pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Pat
         let names = if *kind == AlarmKind::NoWitnesses { &silent[..] } else { &[&*named[0]] };
         trouble(word(kind), about, raised_by, advice(*kind), names)
     });
-    states.chain(alarms).collect()
+    // It is no alarm, since an earlier release's commands could not read a status that had a new kind.
+    let doubts = nodes.iter().flat_map(|node| {
+        let homes = node.doubted_tokens.iter().filter_map(|home| nodes.get(home.index()));
+        homes.map(|NodeView { name, .. }| {
+            let (about, raised_by) = ([name.clone()], [node.name.clone()]);
+            trouble("tokens-in-doubt".into(), &about, &raised_by, TOKENS_IN_DOUBT, &[name])
+        })
+    });
+    states.chain(alarms).chain(doubts).collect()
 }
 
 fn command(pattern: &str, dir: &str, names: &[&str]) -> String {
@@ -93,6 +101,9 @@ const BOTH_UNREACHABLE: &str = "Start its two machines, or mend the network to t
     and the next step shows here. If neither will, replace each, as \"Replace a dead machine\" in the manual says.";
 const EVACUATE: &str = " To serve its applications at another NODE meanwhile, make sure that it has stopped, and run \
     `admin DIR evacuate --stopped --to NODE NAMES`.";
+const TOKENS_IN_DOUBT: &str = "Masters have left it while it was stopped, and its recorders may lack their tokens. So a new \
+    Idempotency-Key of theirs gets catching_up, for as long as its keys can last: an hour, or its longest key_lifetime_s. \
+    Start it. Or, if it is lost and a retry may get new keys, run `admin DIR retire-node --force NAMES`.";
 const OUT_OF_SIGHT: &str = "Its neighbours hear it, so it runs. Check your own DNS, route and certificate.";
 const NONE_ANSWERS: &str = "Check your own DNS, route and certificate. If those are sound, start the nodes.";
 const CATCHING_UP: &str =

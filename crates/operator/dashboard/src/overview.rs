@@ -130,6 +130,8 @@ pub struct NodeView {
     pub uncollected_keys: u64,
     pub frozen_bytes: u64,
     pub silent_witnesses: Vec<NodeId>,
+    #[serde(skip)]
+    pub(crate) doubted_tokens: Vec<NodeId>,
     /// The first and the second, if it has a standby.
     pub machines: Vec<MachineView>,
     /// Whether it would carry on without either machine. `None` if it has only one.
@@ -388,6 +390,7 @@ impl NodeView {
             stock_bytes: stocks.map(|stock| stock.reserve_bytes + stock.working_bytes).sum(),
             frozen_bytes: status.map_or(0, |status| status.frozen_bytes),
             silent_witnesses: status.map_or(Vec::new(), |status| status.silent_witnesses.clone()),
+            doubted_tokens: status.map_or(Vec::new(), |status| status.doubted_tokens.clone()),
             machines: node.sides().zip(both).filter(|_| is_paired).map(machine).collect(),
             covered: is_paired.then_some(status.is_some() && is_covered),
             uncollected_keys: status.map_or(0, |status| status.uncollected_keys),

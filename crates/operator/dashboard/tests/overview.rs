@@ -163,6 +163,16 @@ async fn the_advice_calls_no_witness_gone_that_answers() {
     assert!(advice.iter().any(|part| part.ends_with(" replace-witnesses n2")), "{advice:?}");
 }
 
+/// W2321.
+#[tokio::test(start_paused = true)]
+async fn tokens_in_doubt_are_a_trouble_that_names_their_former_home() {
+    let ring = Ring::new(4);
+    ring.state.lock().unwrap().doubted_tokens = vec![NodeId(2)];
+    let trouble = measure(&ring).await.troubles.remove(0);
+    assert_eq!((&*trouble.kind, &*trouble.about[0]), ("tokens-in-doubt", "n2"));
+    assert!(trouble.advice[1].ends_with(" retire-node --force n2"), "{trouble:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_that_its_neighbours_hear_is_not_called_down() {
     let ring = Ring::new(4);

@@ -229,6 +229,9 @@ impl NetworkMap {
         topology
             .retired
             .extend((0..).zip(&self.nodes).filter(|(_, node)| node.retired).map(|(id, _)| NodeId(id)));
+        let lifetimes =
+            self.nodes.iter().filter_map(|node| Some((ids[&node.name], node.longest_key_lifetime_s?)));
+        topology.longest_lifetimes_s.extend(lifetimes);
         for node in self.nodes.iter().filter(|node| !node.witness_lists.is_empty()) {
             let id_of = |name: &String| {
                 ids.get(name)

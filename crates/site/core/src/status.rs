@@ -48,6 +48,9 @@ pub struct NodeStatus {
     /// The former homes of its masters whose tokens it has yet to fetch. Until then it refuses those masters' new ones.
     #[serde(default)]
     pub awaited_tokens: Vec<NodeId>,
+    /// The stopped ones whose recorders may lack some. It refuses new tokens for them too, but no command waits for that.
+    #[serde(default)]
+    pub doubted_tokens: Vec<NodeId>,
     /// Those that called release 0.4.0 by SKIP, each with how often its name had been revoked. `None` from a machine
     /// that does not run the node.
     #[serde(default)]
@@ -198,6 +201,20 @@ pub struct Custody {
     pub inherited: Vec<crate::Recovery>,
     /// Those for which it has all that it recorded, and whose site has had no view since.
     pub closed: Vec<crate::Recovery>,
+    /// One for each node that it is a voter for. `None` from release 0.5.0.
+    #[serde(default)]
+    pub recorded: Option<Vec<Recorded>>,
+}
+
+/// Who has a node's deeds, as far as one machine knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recorded {
+    pub node: NodeId,
+    /// The number of the last view that the machine has noted, and the recorders that this names.
+    pub view: u64,
+    pub recorders: Vec<crate::MachineId>,
+    /// The machine has been sent all of the node's deeds since it started, so one that it lacks does not exist.
+    pub is_whole: bool,
 }
 
 /// One kind of deed. Each has a token or is of a key within its source, and its pair has not been revoked since.

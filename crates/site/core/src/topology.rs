@@ -35,6 +35,8 @@ pub struct Topology {
     pub removed_standbys: BTreeSet<NodeId>,
     /// Every list of witnesses that the operator has signed for a node which may be [recovered](crate::Recovery).
     pub witness_lists: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
+    /// The longest `key_lifetime_s` that the operator has signed for each node, unless that is the default.
+    pub longest_lifetimes_s: BTreeMap<NodeId, u64>,
     /// The links that earlier maps had. Either end may still keep pads of the other's keys.
     pub former_links: BTreeSet<LinkEnds>,
     pub guarantees: Guarantees,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use keybraid_core::{Custody, Entrusted, MachineId, NodeId, Recovery, Role, Tally};
+use keybraid_core::{Custody, Entrusted, MachineId, NodeId, Recorded, Recovery, Role, Tally};
 
 use super::only_copies::{check_wraps_are_fetched, ever_linked_to, has_left_no_keys, is_retired};
 use super::{Departure, Departures, Kind};
@@ -46,6 +46,18 @@ impl Answers {
                 .iter()
                 .all(|it| self.0.get(it).is_some_and(|(it, _)| it.closed.contains(recovery)))
         })
+    }
+
+    fn recorded(&self, machine: MachineId, node: NodeId) -> Option<&Recorded> {
+        self.0.get(&machine)?.0.recorded.iter().flatten().find(|it| it.node == node)
+    }
+
+    /// Those of the node's last view. `None` if only an earlier release may know of that.
+    fn recorders_of(&self, node: NodeId) -> Option<&[MachineId]> {
+        match self.0.keys().filter_map(|it| self.recorded(*it, node)).max_by_key(|it| it.view) {
+            Some(last) => Some(&last.recorders),
+            None => self.0.values().all(|(it, _)| it.recorded.is_some()).then_some(&[]),
+        }
     }
 
     fn is_inherited(&self, (kind, tally): &(Entrusted, Tally)) -> bool {
@@ -131,6 +143,20 @@ impl Departure {
                 "only {:?} may know of keys between its own applications, and that is not serving or runs an earlier \
                  release. Bring either node back first",
                 deployment.name(keeper)
+            );
+        }
+        // A keeper cannot tell that its disk is a recent copy.
+        let recorders =
+            answers.recorders_of(node).context("its witnesses run an earlier release. Upgrade them first")?;
+        let is_unsure = |it: &&MachineId| {
+            !deployment.map.nodes[it.node.index()].is_gone()
+                && !answers.recorded(**it, node).is_some_and(|it| it.is_whole)
+        };
+        if let Some(&recorder) = recorders.iter().find(is_unsure) {
+            bail!(
+                "its recorder {:?} is silent or has restarted, and may not know of keys between its own applications, or \
+                 of their retries. {REMEDY}",
+                map.machine_name(recorder)
             );
         }
         Ok(keepers)

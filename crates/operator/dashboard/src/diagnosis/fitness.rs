@@ -86,6 +86,7 @@ impl Overview {
                 "no-active",
                 "no-witnesses",
                 "shortage",
+                "tokens-in-doubt",
             ];
             let verdict = if is_risk.contains(&&*trouble.kind) { Verdict::Risk } else { Verdict::Note };
             checks.push(Check::ok(trouble.about.join(" - "), &trouble.kind).or(

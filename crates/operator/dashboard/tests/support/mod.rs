@@ -45,6 +45,7 @@ pub struct State {
     pub applications: Option<Arc<[Application]>>,
     /// Every node has heard of them.
     pub recoveries: Vec<Recovery>,
+    pub doubted_tokens: Vec<NodeId>,
 }
 
 impl Ring {
@@ -65,6 +66,7 @@ impl Ring {
             short: Vec::new(),
             applications: None,
             recoveries: Vec::new(),
+            doubted_tokens: Vec::new(),
         };
         Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
     }
@@ -134,6 +136,7 @@ impl Ring {
                 links: vec![link(self.after(id, 1)), link(self.after(id, self.names.len() - 1))],
                 stocks: vec![stock],
                 recoveries: state.recoveries.clone(),
+                doubted_tokens: state.doubted_tokens.clone(),
                 alarms: alarm.into_iter().chain(unheard).collect(),
                 silent_witnesses: unheard.map_or(Vec::new(), |_| vec![self.after(id, 1), self.after(id, 2)]),
                 counters: Counters { keys_issued: total(100.0), refusals, ..Counters::default() },

@@ -8,10 +8,11 @@ use serde_bytes::ByteBuf;
 
 use super::Machine;
 use super::parts::Parts;
+use super::replication::recorder::{Page, Period};
 use crate::journal::{self, Record};
 use crate::stock::KeyCount;
-use crate::wire::{Deed, Place, Position, RunId};
-use crate::{Custody, Entrusted, Holding, Node, NodeId, Recovery, Role, Tally};
+use crate::wire::{Deed, Place, RunId};
+use crate::{Custody, Entrusted, Holding, Node, NodeId, Recorded, Recovery, Role, Tally};
 
 /// A count that is under way. Pass it to [`Machine::count`] until that has the outcome.
 pub struct Census {
@@ -63,6 +64,9 @@ impl Machine {
         let custody = census.custody.take().map(|mut custody| {
             custody.inherited.retain(|it| now.inherited.contains(it));
             custody.closed.retain(|it| now.closed.contains(it));
+            for recorded in custody.recorded.iter_mut().flatten() {
+                recorded.is_whole &= self.parts.recordings.is_whole(recorded.node, Period::Stopped);
+            }
             Custody { deeds: std::mem::take(&mut census.deeds).into_iter().collect(), ..custody }
         });
         Some((holdings, custody))
@@ -77,7 +81,7 @@ impl Machine {
         let is_recorded = matches!(next, Next::Recorded(_));
         let (deeds, rest) = match next {
             Next::Recorded(from) => {
-                let (facts, rest) = self.parts.recordings.page(source, &from, Position::default());
+                let Page { facts, rest, .. } = self.parts.recordings.page(source, Period::Stopped, &from);
                 let deeds = facts.iter().map(|(name, value)| match journal::decode(name)? {
                     Record::Deed(stock, id) => Some(((stock, id), Deed::decode(value)?)),
                     _ => None,
@@ -121,18 +125,29 @@ impl Machine {
 
     /// It has no deeds.
     fn recoveries_in_custody(&self) -> Custody {
-        let Parts { notes, recordings, recoveries, .. } = &self.parts;
+        let Parts { port, notes, recordings, recoveries, .. } = &self.parts;
         let has_inherited = |it: &&Recovery| {
             self.node().is_some_and(|node| node.has_inherited(it) && node.has_masks_of(it.node))
         };
         let is_closed = |it: &&Recovery| {
-            recordings.is_whole(it.node, it.view)
+            recordings.is_whole(it.node, Period::Recovered(it.view))
                 && notes
                     .latest(it.node)
                     .is_some_and(|view| view.name.number <= it.view.number.saturating_add(1))
         };
+        let recorded = (0..).map(NodeId).take(port.config.topology.node_slots()).filter_map(|node| {
+            let view = notes.latest(node)?;
+            let is_whole = recordings.is_whole(node, Period::Stopped);
+            Some(Recorded {
+                node,
+                view: view.name.number,
+                recorders: view.recorders.machines().collect(),
+                is_whole,
+            })
+        });
         Custody {
             deeds: Vec::new(),
+            recorded: Some(recorded.collect()),
             inherited: recoveries.news.all().filter(has_inherited).cloned().collect(),
             closed: recoveries.news.all().filter(is_closed).cloned().collect(),
         }

@@ -60,8 +60,10 @@ impl Node {
     }
 
     pub(crate) fn page_of_tokens(&mut self, masters: &[AppName], from: &[u8]) -> Option<TokenPage> {
-        let (me, mut page) =
-            (self.env.me(), TokenPage { reached: self.reached(masters)?, ..Default::default() });
+        let (me, mut page) = (
+            self.env.me(),
+            TokenPage { reached: self.reached(masters)?, is_whole: true, ..Default::default() },
+        );
         let left = page.reached.iter().filter(|(_, node, _)| *node == me);
         let left = Vec::from_iter(left.map(|(master, ..)| master.clone()));
         let mut cursor = Some(match from.is_empty() {

@@ -148,7 +148,9 @@ fn it_comes_back_although_the_copys_original_has_died_meanwhile() {
 /// A standby is left out of the restore. Its cover does not wait for the key's other end, and the key outlasts its restart.
 #[test]
 fn a_key_that_a_copy_has_overwritten_waits_on_that_disk_for_its_other_end() {
-    for (takes_over, outage) in [(false, SECOND), (true, SECOND), (false, 4300 * SECOND)] {
+    for (takes_over, outage) in
+        [(false, SECOND), (true, SECOND), (false, 700 * SECOND), (false, 4300 * SECOND)]
+    {
         let ((mut net, _), pair) = (covered_and_active_on(Side::First), Pair::a_to_b());
         net.rekey_for(SECOND, &pair);
         let crash = Crash { disk: net.back_up(), ..Crash::default() };
@@ -164,6 +166,10 @@ fn a_key_that_a_copy_has_overwritten_waits_on_that_disk_for_its_other_end() {
             net.try_rekey(&pair).is_ok()
         });
         let other_end = net.kill(B, DiskFate::Kept);
+        // W2851. A fall holds only for later keys.
+        if outage == 700 * SECOND {
+            net.world().reconfigure(A, |config| config.limits.key_lifetime_s = 20);
+        }
         net.end(away);
         for _ in 0..2 {
             net.within(10 * SECOND, |net| net.status(A).machine.covered);
@@ -178,7 +184,7 @@ fn a_key_that_a_copy_has_overwritten_waits_on_that_disk_for_its_other_end() {
         net.wait(outage);
         net.end(other_end);
         net.wait(5 * SECOND);
-        assert_eq!(final_reply(&mut net, &pair, &keys).is_ok(), outage == SECOND);
+        assert_eq!(final_reply(&mut net, &pair, &keys).is_ok(), outage < 3600 * SECOND);
         assert_stays_away(&mut net, &pair, &keys);
         let (key, second) = (keys.keys[0].1.expose(), MachineId { node: A, side: Side::Second });
         let holds = |value: &keybraid_core::Secret| value.expose().windows(key.len()).any(|it| it == key);

@@ -181,7 +181,9 @@ fn a_node_that_has_restarted_with_its_recorder_takes_no_token_for_new_while_a_ke
 fn a_keeper_that_stays_silent_after_a_blackout_holds_up_tokens_for_one_lifetime() {
     let (mut net, pair) = (settled(), with_token(within_a()));
     net.rekey(&pair.clone().with(|it| it.retry = Some([1; 16])));
-    crate::recovery::estates::set_lifetime(&mut net, &EVERY_NODE, 20);
+    crate::recovery::estates::set_lifetime(&mut net, &EVERY_NODE, 5);
+    // W2851. Earlier keys may have had a longer one than the setting.
+    crate::recovery::estates::sign_lifetime(&mut net, A, 20);
     net.kill(KEEPERS[0], DiskFate::Kept);
     black_out_all_but(&mut net, KEEPERS[0]);
     net.within(10 * SECOND, |net| net.try_rekey(&within_a()).is_ok());

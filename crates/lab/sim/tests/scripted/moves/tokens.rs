@@ -6,7 +6,7 @@ use keybraid_model::{Conditions, Place};
 use keybraid_sim::world::Crash;
 
 use super::*;
-use crate::recovery::estates::{is_retried, retry_within, set_lifetime, set_protocol};
+use crate::recovery::estates::{is_retried, retry_within, set_lifetime, set_protocol, sign_lifetime};
 
 fn with_token(number: u8, pair: Pair) -> Pair {
     pair.with(|it| (it.retry, it.count) = (Some([number; 16]), 2))
@@ -95,7 +95,9 @@ fn its_recorder_is_waited_for_although_the_operator_did_not_reach_that() {
         net.wait(5 * SECOND);
         assert!(!is_retried(&mut net, &at(home, &pair), &first));
         if is_given_up {
-            set_lifetime(&mut net, &[home], 20);
+            // W2851. The keys are the former home's, and so is their lifetime.
+            set_lifetime(&mut net, &[home], 5);
+            sign_lifetime(&mut net, A, 20);
             net.restart(&[home], DiskFate::Kept);
             net.world().declare_gone(recorder);
             is_refused_for(&mut net, 18 * SECOND, &at(home, &pair));
@@ -105,6 +107,45 @@ fn its_recorder_is_waited_for_although_the_operator_did_not_reach_that() {
             retry_within(&mut net, 5 * SECOND, &at(home, &pair), &first);
         }
     }
+}
+
+/// W2321. The recorder cannot tell that its disk is the last, so only what it has counts.
+#[test]
+fn a_recorder_that_has_restarted_shows_no_token_to_be_new() {
+    for disk in [DiskFate::Kept, DiskFate::Empty, DiskFate::CopyFrom(0)] {
+        let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
+        net.rekey(&with_token(6, Pair::a_to_b()));
+        let copy = net.back_up();
+        let (first, recorder) = (net.ask(&pair).unwrap(), net.recorder(A).unwrap());
+        let home = if recorder == R1 { R2 } else { R1 };
+        let outage = net.kill(A, DiskFate::Kept);
+        net.restart(&[recorder], if disk == DiskFate::CopyFrom(0) { copy } else { disk });
+        net.wait(3 * SECOND);
+        relocate(&mut net, &mut Mover::default(), "master-0", A, home);
+        let (pair, new) = (at(home, &pair), with_token(8, Pair::new(0, home, B)));
+        match disk {
+            DiskFate::Kept => retry_within(&mut net, 5 * SECOND, &pair, &first),
+            _ => is_refused_for(&mut net, 10 * SECOND, &pair),
+        }
+        is_refused_for(&mut net, SECOND, &new);
+        assert_eq!((net.status(home).awaited_tokens, net.status(home).doubted_tokens), (vec![], vec![A]));
+        net.end(outage);
+        retry_within(&mut net, 10 * SECOND, &pair, &first);
+        net.within(5 * SECOND, |net| net.try_rekey(&new).is_ok());
+        assert_eq!(net.status(home).doubted_tokens, []);
+    }
+}
+
+#[test]
+fn one_that_was_replaced_before_its_node_stopped_holds_up_no_token() {
+    let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
+    let first = net.ask(&pair).unwrap();
+    net.restart(&[net.recorder(A).unwrap()], DiskFate::Kept);
+    net.wait(3 * SECOND);
+    net.kill(A, DiskFate::Kept);
+    relocate(&mut net, &mut Mover::default(), "master-0", A, R3);
+    retry_within(&mut net, SECOND, &at(R3, &pair), &first);
+    net.rekey(&with_token(8, Pair::new(0, R3, B)));
 }
 
 /// Returns the outage of its two machines. With no witnesses it has no recorder.
@@ -146,6 +187,7 @@ fn such_a_site_holds_up_new_tokens_until_it_is_retired_or_once_for_a_lifetime() 
         let (mut net, ..) = leave_a_stopped_site_with_a_standby(false);
         let [second, third] = [8, 9].map(|number| with_token(number, Pair::new(0, R3, B)));
         set_lifetime(&mut net, &[R3], 20);
+        sign_lifetime(&mut net, A, 20);
         net.restart(&[R3], DiskFate::Kept);
         net.wait(2 * SECOND);
         is_refused_for(&mut net, if is_retired { SECOND } else { 17 * SECOND }, &second);

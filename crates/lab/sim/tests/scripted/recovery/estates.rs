@@ -30,6 +30,15 @@ pub fn set_lifetime(net: &mut Net, nodes: &[NodeId], seconds: u64) {
     nodes.iter().for_each(|node| net.world().reconfigure(*node, |it| it.limits.key_lifetime_s = seconds));
 }
 
+/// The map allows `node` no longer a lifetime. An operator's never has less than an hour, which would take long to run.
+pub fn sign_lifetime(net: &mut Net, node: NodeId, seconds: u64) {
+    for told in EVERY_NODE {
+        net.world().reconfigure(told, |it| {
+            _ = Arc::make_mut(&mut it.topology).longest_lifetimes_s.insert(node, seconds)
+        });
+    }
+}
+
 pub fn set_protocol(net: &mut Net, protocol: u32) {
     for node in EVERY_NODE {
         net.world().reconfigure(node, |it| Arc::make_mut(&mut it.topology).protocol = Some(protocol));

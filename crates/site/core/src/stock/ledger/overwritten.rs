@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::skipped::{Offer, may_be_issued};
+use super::terms::stored_lifetime_s;
 use super::{Preload, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::UNISSUED_LIFETIME;
@@ -20,6 +21,8 @@ struct Kept {
     stored: StoredKey,
     /// No clock is trusted across a restart.
     since: Option<Micros>,
+    /// As its former disk had it. It is not stored.
+    lifetime_s: Option<u64>,
     is_on_disk: bool,
 }
 
@@ -49,7 +52,10 @@ impl Overwritten {
         for (name, value) in stored.extract_if(.., |(name, _)| place(name).is_some()) {
             let read = place(&name).zip(journal::decode(value.expose()));
             let ((stock, untagged), stored) = read.ok_or(DamagedRecord(name))?;
-            this.0.entry(stock).or_default().insert(untagged, Kept { stored, since: None, is_on_disk: true });
+            this.0
+                .entry(stock)
+                .or_default()
+                .insert(untagged, Kept { stored, since: None, lifetime_s: None, is_on_disk: true });
         }
         Ok(this)
     }
@@ -81,12 +87,14 @@ impl Overwritten {
         let near = names.into_iter().filter(is_near);
         let has = load(near.filter_map(|name| Some((name.clone(), new(name)?.clone().into()))).collect());
         for (stock, entries) in had.accounts.into_entries() {
+            let lifetime_s =
+                old.get(&Record::Terms(stock).key()).and_then(|it| stored_lifetime_s(it.expose()));
             for (untagged, held) in entries.into_keys() {
                 if may_be_issued(me, stock, &held)
                     && has.get(stock, untagged).is_none()
                     && is_skipped(stock, untagged.serial()..untagged.serial() + 1)
                 {
-                    let kept = Kept { stored: held.stored, since: None, is_on_disk: false };
+                    let kept = Kept { stored: held.stored, since: None, lifetime_s, is_on_disk: false };
                     self.0.entry(stock).or_default().entry(untagged).or_insert(kept);
                 }
             }
@@ -111,10 +119,13 @@ impl Overwritten {
 
     /// Returns the writes that store new keys, and erase those that have expired or been revoked.
     pub fn review(&mut self, config: &Config, now: Micros) -> Vec<Write> {
-        let (mut writes, lifetime) = (Vec::new(), config.limits.key_lifetime_s * SECOND + UNISSUED_LIFETIME);
+        let mut writes = Vec::new();
         self.0.retain(|&stock, keys| {
+            let longest_s = config.longest_lifetime_s(stock.source);
             keys.retain(|&untagged, kept| {
-                let has_ended = now >= *kept.since.get_or_insert(now) + lifetime
+                let lifetime_s = kept.lifetime_s.unwrap_or(longest_s).max(config.limits.key_lifetime_s);
+                let lifetime = lifetime_s.saturating_mul(SECOND).saturating_add(UNISSUED_LIFETIME);
+                let has_ended = now - *kept.since.get_or_insert(now) >= lifetime
                     || kept.stored.is_revoked_in(&config.revocations);
                 if has_ended {
                     writes.extend(erasure((stock, untagged), kept));

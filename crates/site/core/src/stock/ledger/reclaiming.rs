@@ -103,7 +103,7 @@ impl Reclaiming {
 
     pub fn tick(&mut self, env: &mut Env) {
         self.masked_since = env.config.own_mask.as_ref().map(|_| self.masked_since.unwrap_or(env.now));
-        self.longest_s = self.longest_s.max(env.config.limits.key_lifetime_s);
+        self.longest_s = self.longest_s.max(env.config.longest_lifetime_s(env.me()));
         self.keepers.retain(|node| !env.is_retired(*node));
         self.open.retain(|node, _| !env.is_retired(*node));
         self.keepers.clone().into_iter().for_each(|node| _ = self.ask(env, node, REPEAT[1]));

@@ -56,6 +56,11 @@ struct Stored {
     longest_s: u64,
 }
 
+/// The longest lifetime of any key of the stock whose terms are stored so.
+pub(super) fn stored_lifetime_s(record: &[u8]) -> Option<u64> {
+    journal::decode(record).map(|stored: Stored| stored.longest_s)
+}
+
 #[derive(Default)]
 pub(super) struct Terms {
     lifetime_s: u64,

@@ -14,7 +14,7 @@ mod recordings;
 mod session;
 
 pub(in crate::machine) use recall::Recall;
-pub(in crate::machine) use recordings::Recordings;
+pub(in crate::machine) use recordings::{Page, Period, Recordings};
 pub(in crate::machine) use session::Session;
 
 use crate::MachineId;
