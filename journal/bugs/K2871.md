@@ -1,7 +1,5 @@
 # K2871: 0.4.0's `finalise` skips the upgrade's steps, and a foreign slave gets one key under two IDs
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** B2, OPS68 and CRT40.
@@ -25,6 +23,14 @@ Raising `formats` in `map.json` and running 0.5.0's `sync` gives the second ID t
 
 **Cause, traced.** `check_all_are_upgraded` (`crates/keybraid/src/commands/admin/finalise.rs`) signs the machines' newest formats, even ones that it does not know. The steps are only in `put_in_force`, and machines accept the edition without them.
 
-**Fix.** Have machines refuse a rise that lacks a mark which only those steps write. Have `finalise` refuse formats beyond its own.
+**Fix.** Three checks, of which the machines' two hold against commands that are already released.
 
-**Test.** `bugs/cases/k2871_formats_rise_without_their_steps.py`.
+- `finalise` names its own release's formats when it asks a machine for its. While a rise is due, a machine refuses a command that names none or earlier ones. So the `finalise` of 0.4.0 or 0.5.0 exits with 2, shows the machine's advice, and signs nothing. That was run with 0.5.0's own command, on 0.4.0's fixture.
+- `finalise` writes `finalised_by` in the map, and a running machine refuses a signed rise without it. That stops an earlier release's `sync` of an edited map. This release's `finalise` then goes by what most machines have in force, so it still takes the steps, `doubt_lifetimes` among them.
+- No other command of this release signs a rise.
+
+The machine decides, and not the command, since only it knows which release has the steps for its formats. `later-release` has none of its own, so this release's command can still finalise it.
+
+**Cost.** A machine that 0.5.0's `finalise --force` left out, and that goes straight to this release, joins only once this release's `finalise` has run. A network that has already had the slip is not mended: its IDs have changed form.
+
+**Test.** `the_formats_rise_only_with_the_steps_of_this_releases_finalise` in `crates/keybraid/tests/processes/upgrade/rolling.rs`.

@@ -42,6 +42,7 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
     // Every member is listed, so that a new one cannot be overlooked.
     let NetworkMap {
         formats,
+        finalised_by,
         approvals,
         name: _,
         nodes: _,
@@ -54,7 +55,7 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
         is_upgrading: _,
     } = new;
     let mut found = of_rules(old.approvals.as_ref(), approvals.as_ref());
-    if old.formats != *formats {
+    if (old.formats, old.finalised_by) != (*formats, *finalised_by) {
         found.push(Difference::new(format!("finalise an upgrade: {} -> {formats}", old.formats)));
     }
     if old.name != new.name {

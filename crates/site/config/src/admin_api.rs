@@ -8,6 +8,7 @@ use keybraid_core::{AppName, Holding, NodeId, NodeStatus, Priority, Refusal};
 use keybraid_history::timings::{Histogram, Timings};
 use serde::{Deserialize, Serialize};
 
+use crate::Formats;
 use crate::Head;
 pub use crate::{Revision, Update};
 
@@ -81,14 +82,40 @@ pub const SERVING_PATH: &str = "/servingz";
 /// For a rolling restart: 200 while the machine is ready, and is active or a standby whose disk is in step.
 pub const SYNCED_PATH: &str = "/syncedz";
 
-/// One step of a change that is too large for one request.
+/// What `finalise` asks of each machine.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Release {
-    pub newest: crate::Formats,
+    pub newest: Formats,
     /// It cannot serve from its data folder as that is, and leaves it untouched.
     pub is_waiting: bool,
+    /// `None` from release 0.5.0.
+    #[serde(default)]
+    pub in_force: Option<Formats>,
 }
 
+impl Release {
+    /// Its query has the formats of the command's own release.
+    pub fn path() -> String {
+        let Formats { protocol, store } = Formats::OF_THIS_RELEASE;
+        format!("{RELEASE_PATH}?{protocol}.{store}")
+    }
+
+    /// An earlier release's command is not told of formats that it would sign without their steps.
+    pub fn answer(query: &str, in_force: Formats, is_waiting: bool) -> Result<Self, &'static str> {
+        let read = |(protocol, store): (&str, &str)| {
+            Some(Formats { protocol: protocol.parse().ok()?, store: store.parse().ok()? })
+        };
+        let newest = Formats::newest();
+        match newest <= in_force || newest.can_be_finalised_by(query.split_once('.').and_then(read)) {
+            true => Ok(Self { newest, is_waiting, in_force: Some(in_force) }),
+            false => Err(
+                "this machine runs a later release than the command. Run `finalise` with the new release's command",
+            ),
+        }
+    }
+}
+
+/// One step of a change that is too large for one request.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upload {

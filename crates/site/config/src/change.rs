@@ -284,6 +284,12 @@ fn check_is_recorded(update: &Update, edition: Option<&Edition>, old: &Loaded) -
 fn check_follows(new: &Loaded, old: &Loaded) -> Result<()> {
     new.check_follows(old)?;
     new.formats.check_known()?;
+    ensure!(
+        new.formats <= old.formats
+            || new.formats.can_be_finalised_by(new.finalised_by)
+            || new.editions.in_force.is_none(),
+        "it raises the formats without the steps of an upgrade. Run `keybraid admin finalise` with the new release's command"
+    );
     new.check_whole().context("the files changed while they were read, or `node.toml` names others")?;
     let is_emptied = new.directory.is_blank() && !old.directory.is_blank();
     ensure!(

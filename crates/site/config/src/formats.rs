@@ -67,6 +67,12 @@ impl Formats {
         Ok(())
     }
 
+    /// Whether `finalise` takes every step on the way to these, if its own release has the formats of `command`.
+    /// An earlier release's signs whatever the machines know, and leaves out the steps that it has never heard of.
+    pub fn can_be_finalised_by(self, command: Option<Self>) -> bool {
+        command >= Some(self.min(Self::OF_THIS_RELEASE))
+    }
+
     /// Those that this program speaks while these are in force.
     pub fn protocols(self) -> RangeInclusive<u32> {
         self.kept().protocol..=Self::newest().protocol

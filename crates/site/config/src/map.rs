@@ -29,6 +29,9 @@ pub struct NetworkMap {
     pub is_upgrading: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub formats: Formats,
+    /// The formats of the release whose `finalise` last raised those. A running machine takes no rise without it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub finalised_by: Option<Formats>,
     pub name: String,
     /// A node's place in this list is its [`NodeId`], so nodes are appended and never removed.
     pub nodes: Vec<MapNode>,

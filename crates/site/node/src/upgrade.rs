@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{FutureExt, StreamExt, stream};
+use keybraid_config::Loaded;
 use keybraid_config::admin_api::{EDITIONS_PATH, HEALTH_PATH, RELEASE_PATH, Release};
-use keybraid_config::{Formats, Loaded};
 use keybraid_core::{MachineId, NodeId, Refusal};
 use keybraid_etsi::ApiError;
 use keybraid_https::{HttpRequest, Method, Response, ServeLimits, Server, StatusCode, Strangers, response};
@@ -148,5 +148,8 @@ fn answer(config: &Loaded, caller: &Identity, request: &HttpRequest, word: &Noti
         tracing::info!("{caller} has finalised the upgrade");
         word.notify_one();
     }
-    response::json(StatusCode::OK, &Release { newest: Formats::newest(), is_waiting: true })
+    match Release::answer(request.query(), config.formats, true) {
+        Ok(release) => response::json(StatusCode::OK, &release),
+        Err(refusal) => keybraid_https::HttpError::bad_request(refusal).into(),
+    }
 }

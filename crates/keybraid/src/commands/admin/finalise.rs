@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keybraid_cluster::{Begun, Deployment, Operator};
-use keybraid_config::admin_api::{EDITIONS_PATH, RELEASE_PATH, Release};
+use keybraid_config::admin_api::{EDITIONS_PATH, Release};
 use keybraid_config::{Edition, Formats, NetworkMap, SharedFile};
 use keybraid_core::MachineId;
 use keybraid_core::wire::AFTER_0_4;
@@ -25,18 +25,37 @@ const MACHINES_AT_ONCE: usize = 128;
 /// How long a machine is given to convert its data folder and answer.
 const START_LIMIT: Duration = Duration::from_secs(60);
 
+/// What the machines say of their releases.
+struct Upgraded {
+    /// All know these.
+    newest: Formats,
+    /// What each has in force, lowest first.
+    in_force: Vec<Formats>,
+    waiting: Vec<MachineId>,
+}
+
+impl Upgraded {
+    /// The formats whose steps have been taken. An earlier release's `sync` may have signed later ones, which machines refuse.
+    fn finalised(&self, map: &NetworkMap) -> Formats {
+        match self.in_force.get(self.in_force.len() / 2) {
+            Some(most) if !map.formats.can_be_finalised_by(map.finalised_by) => map.formats.min(*most),
+            _ => map.formats,
+        }
+    }
+}
+
 /// Returns whether that is in force on every machine.
 pub async fn run(dir: &Path, manner: Manner) -> Result<bool> {
     ensure!(!manner.offline, "`finalise` speaks to running nodes");
     let operator = Operator::open(dir)?;
-    let (formats, waiting) = check_all_are_upgraded(&operator, manner.force).await?;
+    let upgraded @ Upgraded { waiting, .. } = &check_all_are_upgraded(&operator, manner.force).await?;
     if waiting.is_empty() {
-        return put_in_force(dir, manner, formats).await;
+        return put_in_force(dir, manner, upgraded).await;
     }
-    check_knows_every_machine(&operator, &waiting, manner.force).await?;
+    check_knows_every_machine(&operator, waiting, manner.force).await?;
     println!("Machines that now convert their data folders: {}.", waiting.len());
-    join_all(waiting.into_iter().map(|machine| timeout(START_LIMIT, start(&operator, machine)))).await;
-    put_in_force(dir, manner, formats).await.context(Begun)
+    join_all(waiting.iter().map(|machine| timeout(START_LIMIT, start(&operator, *machine)))).await;
+    put_in_force(dir, manner, upgraded).await.context(Begun)
 }
 
 /// For a proposal with these `files`. A machine may have gone back to an earlier release since it was made.
@@ -48,16 +67,15 @@ pub async fn check_all_know_formats(
 ) -> Result<bool> {
     let (operator, wanted) = (Operator::open(dir)?, NetworkMap::parse(&files[&SharedFile::Map])?.formats);
     if wanted != operator.map.formats {
-        let (known, _) = check_all_are_upgraded(&operator, force).await?;
+        let known = check_all_are_upgraded(&operator, force).await?.newest;
         ensure!(known.max(wanted) == known, "nothing was changed, since the machines do not know {wanted}");
     }
     Ok(wanted != operator.map.formats)
 }
 
-/// Returns the formats that they know, and those of them that wait.
-async fn check_all_are_upgraded(operator: &Operator, force: bool) -> Result<(Formats, Vec<MachineId>)> {
+async fn check_all_are_upgraded(operator: &Operator, force: bool) -> Result<Upgraded> {
     let ask = async |machine| {
-        let reply = operator.call_machine(machine, &Request::get(RELEASE_PATH)).await;
+        let reply = operator.call_machine(machine, &Request::get(&Release::path())).await;
         (machine, reply.and_then(|reply| Ok(reply.json::<Release>()?)))
     };
     let answers: Vec<_> =
@@ -87,7 +105,10 @@ async fn check_all_are_upgraded(operator: &Operator, force: bool) -> Result<(For
          out until they are upgraded",
         first_lines(&silent, "  ")
     );
-    Ok((newest, waiting))
+    let mut in_force =
+        Vec::from_iter(answers.iter().flat_map(|(_, answer)| answer).filter_map(|it| it.in_force));
+    in_force.sort();
+    Ok(Upgraded { newest, in_force, waiting })
 }
 
 /// A directory that has missed a change may not know of a machine that has yet to be upgraded.
@@ -110,13 +131,13 @@ async fn check_knows_every_machine(operator: &Operator, waiting: &[MachineId], f
 
 async fn start(operator: &Operator, machine: MachineId) {
     while operator.machine_status(machine).await.is_err() {
-        let _ = operator.call_machine(machine, &Request::post(RELEASE_PATH, Vec::new())).await;
+        let _ = operator.call_machine(machine, &Request::post(&Release::path(), Vec::new())).await;
         sleep(Duration::from_millis(200)).await;
     }
 }
 
-async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bool> {
-    let mut is_done = true;
+async fn put_in_force(dir: &Path, manner: Manner, upgraded: &Upgraded) -> Result<bool> {
+    let (formats, mut is_done) = (upgraded.newest, true);
     // A directory from 0.2.0 notes in a second edition that every machine has had its first.
     for _ in 0..2 {
         let mut deployment = Deployment::open(dir)?;
@@ -128,9 +149,8 @@ async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bo
         if manner.force {
             publication.stopped = Stopped::left_out(&deployment, &survey)?;
         }
-        let (routers, foreign) = match formats.allows(AFTER_0_4)
-            && !Operator::open(dir)?.map.formats.allows(AFTER_0_4)
-        {
+        let from = upgraded.finalised(&Operator::open(dir)?.map);
+        let (routers, foreign) = match formats.allows(AFTER_0_4) && !from.allows(AFTER_0_4) {
             true => {
                 (deployment.enrol_skip_callers(&survey, manner.force)?, deployment.forms_to_enrol().await?)
             }
@@ -146,7 +166,9 @@ async fn put_in_force(dir: &Path, manner: Manner, formats: Formats) -> Result<bo
             });
             Ok(())
         };
-        deployment.raise_formats(formats);
+        // A machine that an earlier release's `finalise` left out needs the mark too.
+        let is_needed = upgraded.in_force.iter().chain([&from]).any(|it| *it < formats);
+        deployment.raise_formats(from, formats, is_needed.then_some(Formats::OF_THIS_RELEASE));
         is_done = publication.publish(&mut deployment, &survey, announce).await?;
         if !is_done || !Operator::open(dir)?.map.is_upgrading {
             break;

@@ -51,7 +51,7 @@ impl Publication {
     /// The first is a line for each change of witnesses.
     async fn prepare(&self, deployment: &mut Deployment, survey: &Survey) -> Result<(Vec<String>, Staged)> {
         deployment.check_rule_reaches_all(survey)?;
-        deployment.check_cas_have_their_ids()?;
+        deployment.check_formats()?;
         deployment.note_entered(survey);
         let witnesses = deployment.review_witnesses()?;
         // A note would make a proposal of what only sends an approved edition.

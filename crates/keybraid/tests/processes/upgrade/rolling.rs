@@ -1,5 +1,9 @@
 //! What releases 0.4.0 and 0.5.0 left, whose networks are upgraded while they run, and can go back.
 
+use keybraid_cluster::Deployment;
+use keybraid_config::admin_api::RELEASE_PATH;
+use keybraid_config::{Formats, NetworkMap};
+
 use super::tokens::assert_is_retried;
 use super::*;
 
@@ -52,4 +56,38 @@ async fn compare_reports(released: Released) {
             [then, now].map(|report| fields(report, "events", &["from", "node", "kind", "detail"]));
         assert_eq!(then.first(), now.first(), "{machine}");
     }
+}
+
+/// K2871. One of the steps is to enrol `bob`, who has called by SKIP, with `refuse_single_path`.
+#[tokio::test]
+async fn the_formats_rise_only_with_the_steps_of_this_releases_finalise() {
+    let released = Released::of_0_4_0().await;
+    let (dir, map) = (released.path("operator"), released.path("operator/map.json"));
+    let _running = (released.start("links", "links"), released.start_together(&released.machines).await);
+    until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
+    let in_force = || {
+        let text = std::fs::read_to_string(released.path("machines/west/map.json")).unwrap();
+        NetworkMap::parse(&text).unwrap().formats
+    };
+    let (before, newest) = (in_force(), Formats::OF_THIS_RELEASE);
+
+    // An earlier release's `finalise` begins with this question.
+    let operator = Operator::open(&dir).unwrap();
+    let asked = operator.call_machine(NodeId(0).into(), &Request::get(RELEASE_PATH)).await;
+    assert!(format!("{:#}", asked.err().unwrap()).contains("with the new release's command"));
+
+    let text = std::fs::read_to_string(&map).unwrap();
+    std::fs::write(&map, NetworkMap { formats: newest, ..NetworkMap::parse(&text).unwrap() }.to_text())
+        .unwrap();
+    released.run("admin sync").fails(2, "only `keybraid admin finalise` may raise");
+
+    // An earlier release's `sync` signs that.
+    Deployment::open(&dir).unwrap().save().unwrap();
+    released.run("admin sync").fails(1, "without the steps of an upgrade");
+    assert_eq!(in_force(), before);
+
+    until("it is in force", async || released.run("admin finalise").code == Some(0)).await;
+    assert_eq!(in_force(), newest);
+    let applications = released.json("operator/applications.jsonl");
+    assert!(applications.iter().any(|it| it["name"] == "bob" && it["refuse_single_path"] == true));
 }

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keybraid_config::NodeSettings;
-use keybraid_core::wire::AFTER_0_4;
 use keybraid_tls::{Authority, Certificate, Identity, Ids, Pem, Role, Roles, Trust, key_id, read_pem};
 
 use super::Deployment;
@@ -116,14 +115,6 @@ impl Deployment {
             ),
             [a, b, ..] => bail!("{a} and {b} each need IDs of their own. Give each alone"),
         }
-    }
-
-    /// For the edit that finalises a network. Until then, a CA that release 0.4.0 trusted needs no list of IDs.
-    pub fn check_cas_have_their_ids(&self) -> Result<()> {
-        if !self.map.formats.allows(AFTER_0_4) || self.last_saved_map()?.formats.allows(AFTER_0_4) {
-            return Ok(());
-        }
-        Ok(self.trust()?.refusing(&self.map.revoked_certs)?.check_ids_are_listed(|_| true)?)
     }
 
     /// The CA that issues is never limited.

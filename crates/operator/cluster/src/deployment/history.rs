@@ -3,7 +3,7 @@
 mod lifetimes;
 
 use anyhow::Result;
-use keybraid_config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
+use keybraid_config::{Application, Edition, Formats, NetworkMap, SharedFile, parse_directory};
 use keybraid_core::wire::AFTER_0_4;
 
 use super::{Deployment, Records};
@@ -53,11 +53,29 @@ impl Deployment {
         self.entered = entered.unwrap_or(0);
     }
 
-    pub fn raise_formats(&mut self, formats: keybraid_config::Formats) {
-        if formats.allows(AFTER_0_4) && !self.map.formats.allows(AFTER_0_4) {
+    /// For a network that has had the formats `from`, and a `finalise` whose release has the formats `by`.
+    pub fn raise_formats(&mut self, from: Formats, to: Formats, by: Option<Formats>) {
+        if to.allows(AFTER_0_4) && !from.allows(AFTER_0_4) {
             self.doubt_lifetimes();
         }
-        self.map.formats = self.map.formats.max(formats);
+        (self.map.formats, self.map.finalised_by) = (self.map.formats.max(to), self.map.finalised_by.max(by));
+        self.unsaved.is_finalising = true;
+    }
+
+    /// Each rise has steps, which only `finalise` takes.
+    pub fn check_formats(&self) -> Result<()> {
+        let last = self.last_saved_map()?;
+        anyhow::ensure!(
+            self.map.formats <= last.formats || self.unsaved.is_finalising || self.edition().is_none(),
+            "only `keybraid admin finalise` may raise the `formats` in map.json. Put back {}",
+            last.formats
+        );
+        // Until it is finalised, a CA that release 0.4.0 trusted needs no list of IDs.
+        let is_first = !last.formats.allows(AFTER_0_4) || last.finalised_by != self.map.finalised_by;
+        if self.map.formats.allows(AFTER_0_4) && is_first {
+            self.trust()?.refusing(&self.map.revoked_certs)?.check_ids_are_listed(|_| true)?;
+        }
+        Ok(())
     }
 
     /// With any deltas.

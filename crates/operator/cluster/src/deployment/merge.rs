@@ -89,7 +89,7 @@ impl Deployment {
             let won = BTreeSet::from_iter(self.trust()?.listed());
             self.map.revoked_certs.extend(Trust::from_pem(&held.ca)?.listed().filter(|it| !won.contains(it)));
             self.merge_keys(&held.inventory.keys);
-            self.raise_formats(held.map.formats);
+            self.raise_formats(self.map.formats, held.map.formats, held.map.finalised_by);
             self.merge_machines(held, *is_own)?;
             if *was_in_force {
                 self.give_up_numbers_of(&held.map)?;

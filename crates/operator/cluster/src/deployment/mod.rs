@@ -181,6 +181,8 @@ struct Unsaved {
     kept: Vec<String>,
     /// For the trail, what the edit takes on the operator's word.
     vouched: BTreeSet<String>,
+    /// `finalise` has set the map's formats, here or on the losing side of a race.
+    is_finalising: bool,
     trust: Option<Trust>,
     renewed_in_place: BTreeMap<MachineId, Identity>,
     /// The machines that said that their key is in a token.

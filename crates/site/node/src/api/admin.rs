@@ -67,10 +67,10 @@ impl Api {
             (&Method::POST, WHEREABOUTS_PATH) => {
                 Ok(response::json(StatusCode::OK, &self.keys.whereabouts(json_body(&request)?)))
             }
-            (&Method::GET, RELEASE_PATH) => Ok(response::json(
-                StatusCode::OK,
-                &Release { newest: keybraid_config::Formats::newest(), is_waiting: false },
-            )),
+            (&Method::GET, RELEASE_PATH) => {
+                let release = Release::answer(request.query(), config.formats, false);
+                Ok(response::json(StatusCode::OK, &release.map_err(HttpError::bad_request)?))
+            }
             (&Method::POST, HISTORY_PATH) => {
                 let answer = self.disk.history.answer(json_body(&request)?).await.map_err(failed)?;
                 blocking(move || Ok(response::json(StatusCode::OK, &answer))).await
