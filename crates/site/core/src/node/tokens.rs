@@ -164,8 +164,11 @@ impl TokenPage {
         amend: impl Fn(Place, Deed) -> Deed,
     ) {
         for (name, value) in facts {
-            if let Some((place, deed, _)) = Self::read(&name, &value, masters) {
-                self.facts.push((name, encoding::encode(&amend(place, deed)).into()));
+            if let Some((place @ (stock, id), deed, _)) = Self::read(&name, &value, masters) {
+                self.facts.push((
+                    Record::Deed(stock, id).key().into(),
+                    encoding::encode(&amend(place, deed)).into(),
+                ));
             }
         }
     }
@@ -182,8 +185,11 @@ impl TokenPage {
         deeds.next().map(|((_, id), _)| id)
     }
 
+    /// A recorder also has the deeds that its node has inherited, whose source may be gone.
     fn read(name: &[u8], value: &[u8], masters: &[AppName]) -> Option<(Place, Deed, AppName)> {
-        let (Record::Deed(stock, id), deed) = (journal::decode(name)?, Deed::decode(value)?) else {
+        let (Record::Deed(stock, id) | Record::Heirloom(stock, id), deed) =
+            (journal::decode(name)?, Deed::decode(value)?)
+        else {
             return None;
         };
         let master = deed.facts.issued.as_ref().filter(|it| it.retry.is_some())?.master.clone();

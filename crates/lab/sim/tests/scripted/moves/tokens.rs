@@ -516,3 +516,18 @@ fn a_master_does_not_wait_for_the_tokens_of_another_that_moved_with_it() {
         retry_within(&mut net, 10 * SECOND, call, first);
     }
 }
+
+/// W3020.
+#[test]
+fn a_stopped_homes_recorder_gives_the_tokens_that_came_from_a_retired_one() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), with_token(7, Pair::new(0, R2, B)));
+    let first = net.ask(&pair).unwrap();
+    relocate(&mut net, &mut mover, "master-0", R2, A);
+    net.wait(3 * SECOND);
+    retire(&mut net, R2);
+    net.kill(R2, DiskFate::Empty);
+    net.wait(5 * SECOND);
+    net.kill(A, DiskFate::Kept);
+    relocate(&mut net, &mut mover, "master-0", A, R4);
+    retry_within(&mut net, 10 * SECOND, &at(R4, &pair), &first);
+}
