@@ -531,3 +531,22 @@ fn a_stopped_homes_recorder_gives_the_tokens_that_came_from_a_retired_one() {
     relocate(&mut net, &mut mover, "master-0", A, R4);
     retry_within(&mut net, 10 * SECOND, &at(R4, &pair), &first);
 }
+
+/// W3026.
+#[test]
+fn a_token_outlives_a_disk_although_its_slave_has_moved_and_the_pair_has_been_shielded() {
+    for slave_node in [B, A] {
+        let (mut net, pair) = (Net::warm(), with_token(7, Pair::new(0, A, slave_node)));
+        let first = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut Mover::default(), "slave-0", slave_node, R1);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(5 * SECOND);
+        let shielded = pair.with(|it| (it.slave_node, it.grade.shielded) = (R1, true));
+        net.within(10 * SECOND, |net| {
+            let id = net.begin_asking(&shielded);
+            net.wait(DEADLINE);
+            let again = net.answers[&id].clone().and_then(Result::ok);
+            again.inspect(|again| assert!(again.keys == first.keys, "the retry got other keys")).is_some()
+        });
+    }
+}
