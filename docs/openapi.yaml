@@ -94,6 +94,9 @@ components:
       description: Not now. Ask again later, or at the node's other machine.
       headers:
         Retry-After: { required: true, description: Seconds, schema: { type: integer, minimum: 0 } }
+        Keybraid-Pause-Ms:
+          description: In a lasting overload, about how long this pair should make no `enc_keys` call
+          schema: { type: integer, minimum: 1 }
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Refusal" }

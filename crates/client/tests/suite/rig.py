@@ -191,6 +191,23 @@ class SlowMachine:
         self.listener.close()
 
 
+class OverloadedMachine(SlowMachine):
+    """Refuses new keys for Bob with a pause of 2 s, notes when, and rejects all else."""
+
+    def answer(self, raw: socket.socket) -> None:
+        body = b'{"message":"busy","details":[{"keybraid_reason":"overloaded"}]}'
+        refusal = b"HTTP/1.1 503 No\r\nKeybraid-Pause-Ms: 2000\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
+        with suppress(OSError), self.tls.wrap_socket(raw, server_side=True) as link, link.makefile("rb") as lines:
+            is_refused = False
+            # A body has no line end, and so begins the next request's first line.
+            for line in lines:
+                if b" HTTP/1.1" in line:
+                    is_refused = b"/bob/enc_keys" in line
+                    self.asked += [time.monotonic()] * is_refused
+                if line == b"\r\n":
+                    link.sendall(refusal if is_refused else self.reply(is_conditional=False))
+
+
 class OnANetwork(unittest.TestCase):
     """The cases of one class share a network."""
 

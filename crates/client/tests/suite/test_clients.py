@@ -19,8 +19,19 @@ from functools import wraps
 from pathlib import Path
 from threading import Event
 from typing import TypeVar
+from uuid import uuid4
 
-from rig import KINDS, PATIENCE, Driver, OnANetwork, SlowMachine, ids, java, until
+from rig import (
+    KINDS,
+    PATIENCE,
+    Driver,
+    OnANetwork,
+    OverloadedMachine,
+    SlowMachine,
+    ids,
+    java,
+    until,
+)
 
 Case = TypeVar("Case", bound=OnANetwork)
 SELF_SIGNED = "req -x509 -nodes -subj /CN=alice -newkey"
@@ -169,6 +180,21 @@ class Calls(OnANetwork):
         with ThreadPoolExecutor(len(KINDS)) as pool:
             for kind, (made, early) in zip(KINDS, pool.map(second_tries, KINDS), strict=True):
                 self.assertLessEqual(early, 2, f"{kind} made {made} second tries")
+
+    @for_each_client
+    def test_a_pause_holds_back_only_that_pairs_new_keys(self, kind: str) -> None:
+        """P2670. The pause is at least 1 s, so a call that it holds back is refused at its deadline."""
+        machine = OverloadedMachine(self.dir / "net/nodes/west", delay=0)
+        self.addCleanup(machine.close)
+        alice = self.open(kind, "alice", machine.url, deadline=0.5)
+        until(lambda: alice.ask("status bob") == "rejected 400")
+        until(lambda: alice.ask("new bob 1 256 false") == "refused overloaded")
+        for other in ("new carol 1 256 false", f"collect bob {uuid4()}", "status bob"):
+            self.assertNotEqual(alice.ask(other), "refused overloaded")
+        for _ in range(3):
+            alice.ask("new bob 1 256 false")
+        # A stall can keep one or two refusals from being read in time.
+        self.assertLessEqual(sum(at < machine.asked[0] + 1 for at in machine.asked), 3)
 
     def test_java_reads_pkcs12_and_every_kind_of_key_and_its_parsers_bear_damage(self) -> None:
         own = self.cluster["apps"]["alice"]

@@ -38,6 +38,9 @@ pub struct ConductArgs {
     #[arg(long, value_name = "SECONDS", value_parser = super::scenario::within(0.01, 60.0))]
     #[arg(conflicts_with_all = ["handshake_per_call", "reconnect_at"])]
     hasty: Option<f64>,
+    /// Have masters ask again after `overloaded`, with pauses that double from 10 ms, for most of a second
+    #[arg(long)]
+    retry: bool,
     /// The generator's threads [default: enough for the scheduled load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
@@ -56,6 +59,7 @@ impl From<ConductArgs> for Conduct {
             odd_size,
             reconnect_at,
             hasty,
+            retry,
         }: ConductArgs,
     ) -> Self {
         Self {
@@ -68,6 +72,7 @@ impl From<ConductArgs> for Conduct {
             odd_bits: odd_size,
             reconnect_at_s: reconnect_at,
             hasty_s: hasty,
+            retries: retry,
             threads: threads.map(usize::from),
         }
     }

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::Fuse;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keybraid_check::script::{Answer, CALL_PATIENCE, Call, Script, Step, micros, seconds};
-use keybraid_core::KeyId;
+use keybraid_core::{KeyId, Refusal};
 use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_model::Pair;
 use tokio::sync::Mutex;
@@ -27,6 +27,9 @@ const PROBE_PERIOD_S: f64 = 15.0;
 const PROBE_PATIENCE: Duration = Duration::from_millis(20);
 /// A hasty slave asks this often for each key that it lacks, however many those are.
 const INSIST_EVERY: Duration = Duration::from_millis(250);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+/// The last try must be answered before the rekey is given up.
+const RETRY_FOR: Duration = Duration::from_millis(750);
 
 pub(super) struct PairTask {
     pub pair: Pair,
@@ -127,11 +130,7 @@ impl PairTask {
                             .then(|| request.clone().with_idempotency_key(&format!("{run:x}-{rekeys}")));
                         issuing.set(
                             async move {
-                                let _timed = shared.calls.begin();
-                                conduct
-                                    .interface
-                                    .fetch(&mut *master.lock().await, named.as_ref().unwrap_or(request))
-                                    .await
+issue(conduct, master, named.as_ref().unwrap_or(request), shared).await
                             }
                             .fuse(),
                         );
@@ -165,6 +164,27 @@ impl PairTask {
                 }
             }
         }
+    }
+}
+
+async fn issue(
+    conduct: Conduct,
+    master: &Mutex<Application>,
+    request: &Request,
+    shared: &Shared,
+) -> Result<Fetched, ClientError> {
+    let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+    loop {
+        let timed = shared.calls.begin();
+        let reply = conduct.interface.fetch(&mut *master.lock().await, request).await;
+        drop(timed);
+        let is_overloaded =
+            matches!(&reply, Err(ClientError::Api(api)) if api.reason == Some(Refusal::Overloaded));
+        if !conduct.retries || !is_overloaded || began.elapsed() + pause > RETRY_FOR {
+            return reply;
+        }
+        Box::pin(sleep(pause)).await;
+        pause *= 2;
     }
 }
 

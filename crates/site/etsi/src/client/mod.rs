@@ -4,6 +4,7 @@
 //! wipes what it reads. Only dialling has a time limit: wrap a call in `tokio::time::timeout`.
 
 mod dial;
+mod pauses;
 mod reply;
 mod request;
 mod site;

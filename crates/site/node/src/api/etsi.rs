@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{AppName, KeyId, ShortFingerprint};
-use keybraid_etsi::hints::IF_PARTNER_SILENT;
+use keybraid_core::{AppName, KeyId, Refusal, ShortFingerprint};
+use keybraid_etsi::hints::{IF_PARTNER_SILENT, PAUSE_MS};
 use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, extension, response};
 use keybraid_https::{HttpRequest, Response};
 use keybraid_tls::Identity;
 
 use super::adapter::{api_error, retry_name, with_receipt};
-use crate::key_service::{Answer, Ask, Call, KeyService, Supply};
+use crate::key_service::{Answer, Ask, Call, KeyService, Rejection, Supply};
 
 const LIMITS: KeyLimits = KeyLimits::NODE;
 
@@ -40,6 +40,7 @@ async fn answer(
         }
         Action::DecKeys(ids) => Ask::Collect(ids.into_iter().map(KeyId).collect()),
     };
+    let is_for_new_keys = matches!(ask, Ask::NewKeys { .. });
     let call = Call {
         caller: caller.clone(),
         peer: peer.as_str().into(),
@@ -50,7 +51,14 @@ async fn answer(
         shows_marks: true,
         extensions,
     };
-    let (answer, receipt) = keys.answer(call).await.map_err(api_error)?;
+    let (answer, receipt) = match keys.answer(call).await {
+        Err(Rejection::Refused(reason @ Refusal::Overloaded)) if is_for_new_keys => {
+            let mut refusal = response::error(reason);
+            refusal.hint = keys.pause_ms(&caller, &peer).map(|ms| (PAUSE_MS, ms as usize));
+            return Ok(refusal);
+        }
+        outcome => outcome.map_err(api_error)?,
+    };
     let (served, gateway, of_keys) = match answer {
         Answer::Supply(supply) => return Ok(response::status(status(supply, caller.to_string(), peer))),
         Answer::Keys(served) => (served, false, Default::default()),

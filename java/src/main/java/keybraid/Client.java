@@ -41,6 +41,7 @@ public final class Client implements AutoCloseable {
 
     private final Sites sites;
     private final Tokens tokens;
+    private final Pauses pauses;
     private final long deadline;
 
     /**
@@ -50,12 +51,13 @@ public final class Client implements AutoCloseable {
      * @throws IllegalArgumentException if a URL is not like {@code https://host:port}
      */
     public Client(String url, Identity identity, Trust trust) throws GeneralSecurityException {
-        this(new Sites(url, new Tls(identity, trust)), new Tokens(), DEFAULT_DEADLINE.toNanos());
+        this(new Sites(url, new Tls(identity, trust)), new Tokens(), new Pauses(), DEFAULT_DEADLINE.toNanos());
     }
 
-    private Client(Sites sites, Tokens tokens, long deadline) {
+    private Client(Sites sites, Tokens tokens, Pauses pauses, long deadline) {
         this.sites = sites;
         this.tokens = tokens;
+        this.pauses = pauses;
         this.deadline = deadline;
     }
 
@@ -69,7 +71,7 @@ public final class Client implements AutoCloseable {
         if (deadline.isNegative() || deadline.isZero()) {
             throw new IllegalArgumentException("a deadline must be positive");
         }
-        return new Client(sites, tokens, (deadline.compareTo(LONGEST_DEADLINE) < 0 ? deadline : LONGEST_DEADLINE).toNanos());
+        return new Client(sites, tokens, pauses, (deadline.compareTo(LONGEST_DEADLINE) < 0 ? deadline : LONGEST_DEADLINE).toNanos());
     }
 
     public Status status(String slave) throws KeybraidException, InterruptedException {
@@ -139,7 +141,11 @@ public final class Client implements AutoCloseable {
         while (true) {
             long wait = pause;
             try (Attempt attempt = new Attempt(request)) {
-                Outcome outcome = sites.ask(attempt).get(Math.min(patience, end - System.nanoTime()), TimeUnit.NANOSECONDS);
+                Outcome outcome = pauses.refusal(request).orElse(null);
+                if (outcome == null) {
+                    long limit = Math.min(patience, end - System.nanoTime());
+                    outcome = pauses.heed(request, sites.ask(attempt).get(limit, TimeUnit.NANOSECONDS));
+                }
                 if (outcome.isServed()) {
                     return attempt.accept(read.apply(outcome.reply()));
                 }
@@ -148,6 +154,7 @@ public final class Client implements AutoCloseable {
                 if (outcome.refusal() == Refusal.WARMING_UP) {
                     wait = Math.max(pause, TimeUnit.SECONDS.toNanos(outcome.reply().retryAfterSeconds()));
                 }
+                wait = Math.max(wait, pauses.nanosLeft(request));
             } catch (TimeoutException late) {
                 patience *= 2;
                 // A try that the deadline cuts short says less than the one before.

@@ -151,6 +151,10 @@ final class Reply {
         return number(headers.get("keybraid-dial-partner-within-ms"));
     }
 
+    int pauseMillis() {
+        return number(headers.get("keybraid-pause-ms")).orElse(0);
+    }
+
     /** Whether this denial is of the call, by the site that serves its caller. */
     boolean isServedHere() {
         return detail("keybraid_served_here").equals(Optional.of("true"));

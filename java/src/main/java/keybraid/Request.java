@@ -32,6 +32,10 @@ record Request(String path, String body, UUID token, boolean collects) {
         return new Request("/if-partner-silent" + path, body, token, collects);
     }
 
+    boolean isForNewKeys() {
+        return path.endsWith("/enc_keys");
+    }
+
     private static String path(String peer, String call) {
         return "/api/v1/keys/" + URLEncoder.encode(peer, UTF_8).replace("+", "%20") + "/" + call;
     }
