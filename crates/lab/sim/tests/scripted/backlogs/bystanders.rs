@@ -8,7 +8,7 @@ use keybraid_core::wire::{ForwardingMessage, Message};
 use keybraid_core::{Denied, MILLISECOND, Micros, NodeId, Revocations, SECOND, Served};
 use keybraid_model::{Conditions, Place};
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{DiskFate, Fault, Partition};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 
 use super::with_token;
 use crate::moves::relocate;
@@ -242,4 +242,37 @@ fn a_new_standby_stops_nobody() {
     backlog.net.world().add_standby(A);
     backlog.watch(10 * SECOND);
     assert!(backlog.net.world().machine(A.into()).unwrap().status().machine.covered);
+}
+
+/// P3004. Each slave names its next batch as soon as it has had the last, and the same again if that was refused.
+#[test]
+fn slaves_that_all_collect_their_backlogs_at_once_stop_nobody() {
+    for round_trip_ms in [0.0, 20.0] {
+        let mut backlog = Backlog::of(&Pair::a_to_b(), false, |_| {});
+        let mut slaves = Vec::from_iter((10..74).map(|number| {
+            let pair = Pair::new(number, A, B).with(|it| it.count = 128);
+            let batches = [(); 4].map(|()| {
+                backlog.net.wait(25 * MILLISECOND);
+                backlog.net.ask(&pair).unwrap()
+            });
+            (pair, Vec::from(batches), None)
+        }));
+        backlog.slow_lines(round_trip_ms);
+        let (net, bystander) = (&mut backlog.net, Pair::new(7, A, B));
+        let began = net.now();
+        while slaves.iter().any(|(_, batches, _)| !batches.is_empty()) {
+            assert!(net.now() < began + 8 * SECOND, "the slaves are not served");
+            for (pair, batches, call) in &mut slaves {
+                if let Some(id) = call.take_if(|id| net.answers.contains_key(id)) {
+                    let is_served = net.finish_collecting(pair, &batches[0], id).unwrap().is_ok();
+                    batches.drain(..usize::from(is_served));
+                }
+                if let (None, Some(keys)) = (&call, batches.first()) {
+                    *call = Some(net.world().call(B, pair.collection(keys), Delivery::Whole));
+                }
+            }
+            net.rekey(&bystander);
+        }
+        println!("they took {} ms", (net.now() - began) / MILLISECOND);
+    }
 }
