@@ -3,7 +3,7 @@
 from bugs.rig import Faults, bug, deploy, diamond, stage
 
 
-@bug("S3043", "open", "exits with 1", "lacks the new link", seconds=10)
+@bug("S3043", "fixed", seconds=10)
 def while_its_node_was_down(control: bool) -> Faults:
     """The first copy renews `west` while that is down. In the control it also runs `sync` once `west` is back."""
     with deploy(diamond()) as net:

@@ -1,7 +1,5 @@
 # S2620: a `renew` that misses a machine with its key in an HSM blocks that machine's renewals, and every later change exits with 1
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** HSM5: `renew` certifies a key in a token again if its machine answers. Also OPS3.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** The directory does not store that a key is in a token: `take_renewals` (`deployment/in_use.rs`) learns it from each survey. So `certify` (`deployment/certificates.rs`) makes a key in a file for a silent machine. `certify_same_key` (`deployment/tokens.rs`) then renews the directory's certificate, which is for that key. `own_files` (`sync.rs`) keeps sending both.
 
-**Fix.** Keep the mark in the inventory. In `certify_same_key`, use the certificate that the machine shows, and delete the directory's key.
-
 **Elsewhere.** By reading: `set-balancer`, `--offline`, `request` in `deployment/requests.rs`, and a token that is away.
+
+**Fix.** The machine's own word outranks the directory. If its key is in a token, and the bundle has another key in a file, the next change drops that key and its certificate, and says to renew again.
 
 **Test.** `bugs/cases/s2620_renewal_misses_a_machine_in_a_token.py`.

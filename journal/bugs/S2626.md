@@ -1,7 +1,5 @@
 # S2626: `replace` exits with 0 but makes a bundle that cannot start, if `node.toml` names the machine's key by a URI
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** HSM5 (`replace` makes a bundle with keys in files), with HSM1 (a URI may stand wherever a key is named). Also OPS13.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `replace_machine` (`crates/operator/cluster/src/deployment/nodes.rs`) certifies a new key in a file, and leaves `key` in the settings alone. The rehearsal cannot notice, since `own_files` (`deployment/rehearsal.rs`) swaps any such URI for `stand-in.key`.
 
-**Fix.** In `replace_machine`, set `key` back to `node.key`, and say so.
-
 **Elsewhere.** By reading, the same goes for a `key` or `cert` that names any other path, and for `storage_key`: the directory always writes the usual names.
+
+**Fix.** `replace` sets `cert`, `key` and `storage_key` to the names that the new bundle has.
 
 **Test.** `bugs/cases/s2626_replacement_names_the_old_key.py`.

@@ -1,7 +1,5 @@
 # S3043: after another copy renews a node that is down, this copy can send that node no settings
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing connectors and the operator's tools.
 
 **Promise.** OPS1 and OPS3. `docs/operations.md#several-operators` asks for a second renewal only before a bundle is installed.
@@ -19,6 +17,6 @@
 
 **Cause, traced.** `pull` brings the new certificate and no key. `own_files` (`crates/operator/cluster/src/sync.rs`) sends any certificate that differs from the one shown, with `key: None`, and the node refuses the whole update.
 
-**Fix.** With no key in the bundle, send the certificate only if the machine lists that key in its `CertificatesReport`. Otherwise send the rest, and say that another copy must `sync`, or this one `renew`. S2620 is alike.
+**Fix.** A certificate for another key is sent alone only if the machine says that it has that key. Otherwise the rest is sent, and a warning names the two ways to finish the renewal.
 
 **Test.** `bugs/cases/s3043_renewal_by_another_copy.py`.

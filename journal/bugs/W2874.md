@@ -1,7 +1,5 @@
 # W2874: `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** CRT15.
@@ -20,6 +18,6 @@
 
 By reading, every other change sends it too. A certificate that was reissued to add a host's name would lose that name.
 
-**Fix.** Take any certificate whose fingerprint the directory has never seen for that machine, or compare when each began. Print a line whenever a machine's certificate is replaced by an earlier one.
+**Fix.** For the same key, a certificate that the directory has never seen is the newer if it ends later, or began no earlier.
 
 **Test.** `bugs/cases/w2874_sync_undoes_a_shorter_renewal.py`.

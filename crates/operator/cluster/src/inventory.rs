@@ -154,8 +154,9 @@ impl MachineRecord {
 
     /// Whether the certificate that the machine shows was put there after `ours`, which its bundle has.
     pub fn was_renewed_in_place(&self, shown: &Identity, ours: &Identity) -> bool {
+        let began = |it: &Identity| it.certificate().not_before_unix_s;
         let is_new = match shown.key_id == ours.key_id {
-            true => shown.not_after_unix_s > ours.not_after_unix_s,
+            true => shown.not_after_unix_s > ours.not_after_unix_s || began(shown) >= began(ours),
             false => !self.has_had(shown),
         };
         is_new && self.has_had(ours) && !self.fingerprints.contains(&shown.fingerprint)

@@ -10,6 +10,8 @@ pub(crate) const CA: &str = "ca.pem";
 pub(crate) const MAP: &str = "map.json";
 pub(crate) const APPLICATIONS: &str = "applications.jsonl";
 pub(crate) const PAIRS: &str = "pairs.jsonl";
+pub(crate) const NODE_CERT: &str = "node.pem";
+pub(crate) const NODE_KEY: &str = "node.key";
 pub(crate) const STORAGE_KEY: &str = "storage.key";
 pub(crate) const DATA: &str = "data";
 

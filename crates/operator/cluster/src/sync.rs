@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
-use keybraid_config::admin_api::{AWAITED_PATH, Revision, STATUS_PATH, StatusReport, Update};
+use keybraid_config::admin_api::{
+    AWAITED_PATH, CERTIFICATES_PATH, CertificatesReport, Revision, STATUS_PATH, StatusReport, Update,
+};
 use keybraid_config::{Edition, Head, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_core::{AlarmKind, MachineId};
 use keybraid_etsi::{ClientError, Request, StatusCode};
@@ -262,6 +264,16 @@ impl Operator {
             return Ok(false);
         }
         let mut own = self.own_files(&peer, shared.inventory.machine(machine))?;
+        let mut lacks_key = false;
+        if let (Some(cert), None) = (&own.cert, &own.key) {
+            let wanted = Identity::from_pem(cert)?.key_id;
+            if wanted != peer.key_id {
+                let held: CertificatesReport = send(Request::get(CERTIFICATES_PATH)).await?.json()?;
+                lacks_key = !held.key_ids.contains(&wanted);
+            }
+        }
+        // It would refuse the rest of the update too.
+        own.cert.take_if(|_| lacks_key);
         let bundle = self.layout.node(name);
         let lacks_mask = report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoMask);
         if lacks_mask {
@@ -286,6 +298,12 @@ impl Operator {
             && let Ok(reply) = send(Request::get(AWAITED_PATH)).await
         {
             self.check_awaits_nothing(reply.json()?)?;
+        }
+        if lacks_key {
+            tracing::warn!(
+                "{name} keeps its certificate, since neither it nor this directory has the key of its new one. Run \
+                 `sync` in the copy that renewed it, or `renew --node` here"
+            );
         }
         Ok(true)
     }

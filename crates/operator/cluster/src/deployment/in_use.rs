@@ -36,14 +36,28 @@ impl Deployment {
                 None => opened.insert(Operator::open(self.layout.root())?),
             };
             let Ok(shown) = operator.certificate_of(machine).await else { continue };
-            if record.was_renewed_in_place(&shown, &ours) {
-                let files = self.files_of(&holder);
+            let files = self.files_of(&holder);
+            let has_other_key =
+                read_pem(&files.key).and_then(|key| key_id(&key)).is_ok_and(|id| id != shown.key_id);
+            // A machine gives up no key in a token for one in a file.
+            let is_refused = has_other_key
+                && survey.in_tokens.contains(&machine)
+                && !shown.is_revoked(&self.map.revoked_certs);
+            let is_renewed = record.was_renewed_in_place(&shown, &ours);
+            if is_renewed || is_refused {
                 self.note(&holder, &shown.to_pem())?;
-                if read_pem(&files.key).and_then(|key| key_id(&key)).is_ok_and(|id| id != shown.key_id) {
+                if has_other_key {
                     self.unsaved.removals.push(files.key);
                 }
                 self.unsaved.files.push((files.cert, shown.to_pem().into()));
-                lines.push(format!("Kept the certificate that {shown} was given on its own machine."));
+                lines.push(match is_renewed {
+                    true => format!("Kept the certificate that {shown} was given on its own machine."),
+                    false => format!(
+                        "{shown} has its key in a token, so it keeps its certificate. Dropped the one that was made \
+                         while it did not answer: run `renew --node {}`.",
+                        shown.name
+                    ),
+                });
                 self.unsaved.renewed_in_place.insert(machine, shown);
             }
         }

@@ -13,7 +13,7 @@ use super::holder::Holder;
 use crate::Placement;
 use crate::inventory::{LOCALHOST, NodeRecord, address, check_host};
 use crate::kubernetes::pod_named_by;
-use crate::layout::{APPLICATIONS, CA, DATA, MAP, STORAGE_KEY};
+use crate::layout::{APPLICATIONS, CA, DATA, MAP, NODE_CERT, NODE_KEY, STORAGE_KEY};
 
 /// A machine's three listening addresses.
 struct Listeners {
@@ -85,8 +85,8 @@ impl Deployment {
             map: MAP.into(),
             directory: APPLICATIONS.into(),
             ca: CA.into(),
-            cert: "node.pem".into(),
-            key: "node.key".into(),
+            cert: NODE_CERT.into(),
+            key: NODE_KEY.into(),
             storage_key: STORAGE_KEY.into(),
             witnesses: Vec::new(),
             former_witnesses: Vec::new(),
@@ -165,6 +165,10 @@ impl Deployment {
         self.map.nodes[machine.node.index()].gone = false;
         self.shut_out(machine)?;
         self.unsaved.new_disks.insert(machine);
+        // The new bundle has these files, wherever the old machine kept its own.
+        let settings = self.machine_settings(machine)?;
+        (settings.cert, settings.key, settings.storage_key) =
+            (NODE_CERT.into(), NODE_KEY.into(), STORAGE_KEY.into());
         self.certify(&[Holder::Node(machine)])?;
         if self.has_only_a_simulator(&old_host) {
             self.retire_simulator(&old_host)?;
