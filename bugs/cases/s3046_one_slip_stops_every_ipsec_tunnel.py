@@ -17,7 +17,7 @@ def with_lab(site: Site, extra: str) -> str:
     return f"{site.ipsec()}\n[[tunnel]]\nname = 'lab'\npeer = '{site.peer}'\n{connect}\n{lab}"
 
 
-@bug("S3046", "open", "passes nothing", seconds=40, root=True, programs=PROGRAMS)
+@bug("S3046", "fixed", seconds=40, root=True, programs=PROGRAMS)
 def in_a_mark(control: bool) -> Faults:
     """West's `lab` gets a value that strongSwan refuses. In the control that is in another setting."""
     with up(diamond()) as net:

@@ -1,7 +1,5 @@
 # S3046: a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing connectors and the operator's tools.
 
 **Promise.** TUN4, TUN16 and TUN21.
@@ -19,6 +17,8 @@
 **Cause, traced.** `Ipsec::settle` (`crates/tunnel/src/devices/ipsec.rs`) begins with `self.guard().await?`, and the guard copies the marks. So it fails before it ends the stale session.
 `Keeper::carry_out` (`agent.rs`) calls `allow` only after a settle that succeeds. So `lab`'s old expiry stays in the lease that all IPsec tunnels share.
 
-**Fix.** In `settle`, end the stale sessions whether or not the guard loads, and release the lease once they are gone. Have `--check` parse the marks. Report a lapsed lease in each tunnel's metrics and in the log.
+**Fix.** The stale sessions end whether or not the guard loads, and then the tunnel leaves the shared lease. So only the tunnel with the slip stops.
+
+**Left.** `--check` does not judge the values that strongSwan parses.
 
 **Test.** `bugs/cases/s3046_one_slip_stops_every_ipsec_tunnel.py`.

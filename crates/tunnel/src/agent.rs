@@ -27,7 +27,7 @@ use crate::devices::firewall::{Firewall, Keys};
 use crate::devices::ipsec::{Children, Handshakes, Ipsec};
 use crate::devices::rules::Verdict;
 use crate::devices::wireguard::{Interface, WireGuard};
-use crate::devices::{Absent, Device};
+use crate::devices::{Absent, Device, Unguarded};
 use crate::file_keys::{Comparison, FileKeys};
 use crate::last_good;
 use crate::layout::Layout;
@@ -390,7 +390,8 @@ impl Keeper {
             Job::Try(trial) => seen(device.try_out(&trial).await?).await,
             Job::Settle { keep, withdrawn } => {
                 let settled = device.settle(keep.as_ref(), withdrawn.as_ref()).await;
-                if settled.as_ref().err().is_none_or(|cause| cause.is::<Absent>()) {
+                if settled.as_ref().err().is_none_or(|cause| cause.is::<Absent>() || cause.is::<Unguarded>())
+                {
                     allow().await?;
                 }
                 settled.map(done)

@@ -18,11 +18,11 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tracing::warn;
 
-use super::Device;
 use super::charon::{Charon, Child, Loaded, Session, reqid_of};
 use super::rules::{FIRST_REQID, Flow, Gate, Rules, subnets};
 use super::selectors::Selectors;
 use super::vici::{Section, Value};
+use super::{Device, Unguarded};
 use crate::clock;
 use crate::layout::Layout;
 use crate::protocol::{Key, Millis, Trial};
@@ -415,7 +415,8 @@ impl Device for Ipsec {
     }
 
     async fn settle(&self, keep: Option<&Key>, withdrawn: Option<&Key>) -> Result<()> {
-        self.guard().await?;
+        // Every IPsec tunnel's lease waits for the stale sessions to end, so they do so even if this fails.
+        let guarded = self.guard().await;
         let loaded = self.charon.look().await?;
         self.end_rivals(&loaded).await;
         self.end_trespassers(&loaded).await;
@@ -450,7 +451,7 @@ impl Device for Ipsec {
         if failure.is_err() && self.charon.look().await?.sessions.iter().any(is_stale) {
             failure
         } else {
-            Ok(())
+            guarded.context(Unguarded)
         }
     }
 

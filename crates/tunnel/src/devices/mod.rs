@@ -56,6 +56,11 @@ pub(crate) trait Device: Send + Sync + 'static {
 #[error("{0}")]
 pub(crate) struct Absent(String);
 
+/// Added to a failure that came after every stale session had ended.
+#[derive(Debug, thiserror::Error)]
+#[error("strongSwan did not take its guard")]
+pub(crate) struct Unguarded;
+
 /// Returns what the program prints. An error quotes its first two arguments.
 async fn run(program: &str, words: &[&str], input: &str) -> Result<Zeroizing<String>> {
     let mut command = Command::new(program);
