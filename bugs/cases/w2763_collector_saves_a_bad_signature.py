@@ -21,7 +21,7 @@ from bugs.rig import (
 from bugs.rig.operators import lasting
 
 
-@bug("W2763", "open", "does not verify", seconds=45)
+@bug("W2763", "fixed", seconds=45)
 def certificate_lapses_under_a_collector(control: bool) -> Faults:
     """In the control the certificate is renewed just the same, but before it ends."""
     with deploy(small()) as net:

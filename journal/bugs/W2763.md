@@ -1,7 +1,5 @@
 # W2763: a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
 
-**Known issue.** No fix has landed.
-
 **Found by** a model doing a settlement house's work.
 
 **Promise.** TRL14: `--follow` writes signed exports, which can be checked with no network.
@@ -18,6 +16,6 @@
 
 **Cause, by reading.** The connection is judged by the certificate of its handshake, but each export is signed with the present one. The node signs although that has expired, and the collector saves it and moves its cursor. `signer` in `crates/site/store/src/audit/attest.rs` then rightly refuses it.
 
-**Fix.** Have the node refuse to export while its certificate is out of date, and have `--follow` check each signature before it writes.
+**Fix.** A machine whose certificate has expired refuses to export, with 503. A collector tries again, and loses nothing.
 
 **Test.** `bugs/cases/w2763_collector_saves_a_bad_signature.py`.

@@ -84,6 +84,12 @@ impl Api {
                 self.read_audit(request, search).await
             }
             (&Method::POST, AUDIT_EXPORT_PATH) => {
+                // The connection may be from the time of an earlier certificate, and the present one signs.
+                if keybraid_tls::now_unix_s() > crate::expiry::own(&config) {
+                    let why =
+                        "this machine's certificate has expired, so no export that it signs would verify";
+                    return Err(HttpError::new(StatusCode::SERVICE_UNAVAILABLE, why));
+                }
                 // The last entries of a machine that has just stopped serving may still be on their way there.
                 self.engine.wait_for_the_disk().await.ok_or_else(|| failed("the node is stopping"))?;
                 let takes_parts = request.query() == audit::IN_PARTS;
