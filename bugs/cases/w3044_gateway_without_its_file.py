@@ -4,7 +4,7 @@ from bugs.rig import Faults, bug, keybraid, within
 from bugs.rig.gateways import joined
 
 
-@bug("W3044", "open", "found nothing wrong", seconds=30)
+@bug("W3044", "fixed", seconds=30)
 def standby_lacks_gateway_toml(control: bool) -> Faults:
     """The standby has no gateway.toml, as in a bundle from `add-standby`. In the control it has."""
     with joined(["east"]) as (ours, _):

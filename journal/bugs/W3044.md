@@ -1,7 +1,5 @@
 # W3044: a gateway's machine with no `gateway.toml` passes every check, and counts as cover
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing connectors and the operator's tools.
 
 **Promise.** B11, and what `covered` means in `status`: the node goes on if either machine fails.
@@ -20,6 +18,6 @@ It showed both after a real `add-standby` and in the script.
 
 **Cause, by reading.** A missing file means no peers. The node's check (`crates/site/node/src/daemon.rs`) and its alarms never compare them with each `behind` at this node.
 
-**Fix.** Raise an alarm, and fail `node --check`, while an application at this node is `behind` a peer that this machine lacks. Have `add-standby` and `replace` say that a gateway's bundle needs the file.
+**Fix.** `node --check` fails, and `status` warns, while an application at the node is behind a peer that the machine lacks.
 
 **Test.** `bugs/cases/w3044_gateway_without_its_file.py`.

@@ -326,7 +326,9 @@ fn gateway_warnings(report: &keybraid_config::admin_api::StatusReport) -> impl I
         .iter()
         .map(move |peer| format!("the gateway {peer:?} has yet to tell {name} that it has voided some keys"));
     failing
-        .map(move |(peer, _)| format!("{name}'s last call to the gateway {peer:?} failed"))
+        .map(move |(peer, _)| {
+            format!("{name}'s last call to the gateway {peer:?} failed, or its gateway.toml lacks that peer")
+        })
         .chain(lacks)
         .chain(owing)
         .chain(

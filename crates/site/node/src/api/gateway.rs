@@ -26,7 +26,7 @@ impl Api {
     pub fn start_gateway(&self) -> anyhow::Result<()> {
         let (gateway, mut current, mut last) = (self.keys.gateway(), self.config.clone(), self.config());
         let mut moves = self.engine.moves.subscribe();
-        if let Err(cause) = check_forms(&last, &gateway.state) {
+        if let Err(cause) = check_peers(&last, &gateway.state) {
             tracing::warn!("{cause}");
         }
         gateway.start()?;
@@ -77,8 +77,12 @@ impl Api {
             has_registers: gateway.registers_catching_up() == 0,
             forms: config.directory.foreign_here().map(forms).collect(),
         };
+        let mut is_failing = gateway.state.failing_peers();
+        for (.., peer) in config.directory.foreign_here() {
+            is_failing.entry(one_spelling(peer).to_string()).or_insert(true);
+        }
         GatewayReport {
-            is_failing: gateway.state.failing_peers(),
+            is_failing,
             pairs_catching_up: gateway.catching_up(),
             awaited_books: gateway.awaited_books(),
             peers_owing: Default::default(),
@@ -104,13 +108,20 @@ impl Api {
     }
 }
 
-/// After `finalise`, only an enrolment gives version 4 IDs. An operator who has asked for them elsewhere must hear that.
-pub fn check_forms(config: &Loaded, state: &keybraid_gateway::State) -> anyhow::Result<()> {
-    for (name, enrolment, peer) in
-        config.directory.foreign_here().filter(|_| config.formats.allows(AFTER_0_4))
-    {
+/// Checks `gateway.toml` against the foreign applications at this node.
+pub fn check_peers(config: &Loaded, state: &keybraid_gateway::State) -> anyhow::Result<()> {
+    let peers = state.failing_peers();
+    for (name, enrolment, peer) in config.directory.foreign_here() {
         anyhow::ensure!(
-            config.directory.has_version_4_ids(enrolment) || !state.is_set_to_version_4(&one_spelling(peer)),
+            peers.contains_key(&*one_spelling(peer)),
+            "{name:?} is behind {peer:?}, which this machine lacks. Each of the node's machines needs a gateway.toml \
+             with that peer, beside its node.toml"
+        );
+        // After `finalise`, only an enrolment gives version 4 IDs.
+        anyhow::ensure!(
+            !config.formats.allows(AFTER_0_4)
+                || config.directory.has_version_4_ids(enrolment)
+                || !state.is_set_to_version_4(&one_spelling(peer)),
             "`version_4_ids` in gateway.toml no longer has any effect, and {name:?} is enrolled without it. Delete that \
              line. If {peer:?} needs such IDs, revoke {name:?} and enrol it again with --version-4-ids"
         );
