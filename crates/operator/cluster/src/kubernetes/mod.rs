@@ -99,18 +99,17 @@ impl Pod {
             return Ok(true);
         }
         let folder = root.join(&self.bundle);
-        let NodeSettings { key, storage_key, .. } =
-            files::parse(&folder.join("node.toml"), NodeSettings::parse)?;
-        let is_in_bundle = |path: &&PathBuf| path.is_relative() && keybraid_tls::uri_in(path).is_none();
-        Ok([key, storage_key].iter().filter(is_in_bundle).all(|path| folder.join(path).exists()))
+        let settings = files::parse(&folder.join("node.toml"), NodeSettings::parse)?;
+        Ok(own_files(&settings).iter().all(|path| folder.join(path).exists()))
     }
 
     /// Its Secret's generator, and its StatefulSet.
     fn manifests(&self, root: &Path) -> Result<(String, String)> {
-        let (folder, mut paths) = (root.join(&self.bundle), Vec::new());
+        let (folder, mut paths, mut named) = (root.join(&self.bundle), Vec::new(), Vec::new());
         let fields = if self.is_node {
             let settings = files::parse(&folder.join("node.toml"), NodeSettings::parse)?;
             list(&folder, Path::new(""), &settings.data, &mut paths)?;
+            named = own_files(&settings);
             let monitor = settings.monitor_listen.filter(|it| it.ip().is_unspecified());
             let monitor = monitor.with_context(|| {
                 format!("{}: probes need a `monitor_listen` on [::]", self.bundle.display())
@@ -153,13 +152,19 @@ impl Pod {
             Vec::from_iter(paths.iter().map(|it| format!("{}={}", key(it), self.bundle.join(it).display())));
         let generator =
             json!({ "name": self.name, "namespace": self.namespace, "files": sources, "literals": literals });
+        // Another directory may have put these in the Secret, or has yet to.
+        paths.extend(named);
+        let paths = BTreeSet::from_iter(paths);
         // Only then, since a list would put each new file into the pod's own specification.
         let items = paths.iter().any(|it| Path::new(&key(it)) != it).then(|| {
             let all = paths
                 .iter()
                 .map(PathBuf::as_path)
                 .chain(literals.iter().map(|it| Path::new(it.trim_end_matches('='))));
-            format!(", items: {}", json!(Vec::from_iter(all.map(|it| json!({ "key": key(it), "path": it })))))
+            format!(
+                ", optional: true, items: {}",
+                json!(Vec::from_iter(all.map(|it| json!({ "key": key(it), "path": it }))))
+            )
         });
         let template = if self.is_node { include_str!("node.yaml") } else { include_str!("links.yaml") };
         let own = [
@@ -169,6 +174,14 @@ impl Pod {
         ];
         Ok((generator.to_string(), fill(template, fields.into_iter().chain(own))))
     }
+}
+
+/// The keys and devices' files that a machine looks for in its bundle. No edition brings them to another directory.
+fn own_files(settings: &NodeSettings) -> Vec<PathBuf> {
+    let devices =
+        settings.devices.iter().flat_map(|device| [&device.ca, &device.cert, &device.key]).flatten();
+    let all = [&settings.key, &settings.storage_key].into_iter().chain(devices);
+    all.filter(|path| path.is_relative() && keybraid_tls::uri_in(path).is_none()).cloned().collect()
 }
 
 /// Adds a bundle's files, but for what its process writes, and the deltas, which change at every enrolment.
