@@ -39,6 +39,8 @@ const STRANGERS_TURN: Duration = Duration::from_secs(1);
 const MAX_STRANGERS_LOGGED: usize = 256;
 /// A session that is silent for this long, and has no connection, is most likely of a proxy that has ended.
 const SILENCE: Millis = 30 * SECOND;
+/// How often such sessions give back their seats.
+const SWEEP: Duration = Duration::from_secs(2);
 
 /// The inbound part of a file.
 pub struct Offers {
@@ -79,6 +81,16 @@ struct Session {
     /// Each connection holds a copy.
     users: Arc<()>,
     seats: Option<[Seat; 2]>,
+}
+
+impl Session {
+    fn is_used(&self) -> bool {
+        Arc::strong_count(&self.users) > 1
+    }
+
+    fn is_abandoned(&self) -> bool {
+        !self.is_used() && clock::now() >= self.ring.heard() + SILENCE
+    }
 }
 
 impl Inbound {
@@ -130,7 +142,18 @@ impl Inbound {
 
     pub async fn answer(self: Arc<Self>, listener: TcpListener) {
         let tls = || self.state.lock().unwrap().tls.clone();
-        lines::greet(listener, self.room.max_handshakes(), tls, |caller| self.clone().welcome(caller)).await
+        let greeting =
+            lines::greet(listener, self.room.max_handshakes(), tls, |caller| self.clone().welcome(caller));
+        tokio::join!(greeting, self.free_seats());
+    }
+
+    async fn free_seats(&self) {
+        loop {
+            tokio::time::sleep(SWEEP).await;
+            for peer in self.state.lock().unwrap().peers.values_mut() {
+                peer.sessions.retain(|_, session| session.seats.is_none() || !session.is_abandoned());
+            }
+        }
     }
 
     fn with_peer<T>(&self, name: &str, work: impl FnOnce(&mut Peer) -> Option<T>) -> Option<T> {
@@ -265,14 +288,13 @@ impl Peer {
         if let Some(session) = self.sessions.get(&id) {
             return Some(session.inbox.clone());
         }
-        let (now, is_used) = (clock::now(), |session: &Session| Arc::strong_count(&session.users) > 1);
-        self.sessions.retain(|_, session| is_used(session) || now < session.ring.heard() + SILENCE);
+        self.sessions.retain(|_, session| !session.is_abandoned());
         let is_free =
             self.sessions.values().filter(|session| session.seats.is_none()).count() < FREE_SESSIONS;
         let seat = || room.seat(&self.counts).ok();
         let mut seats = (!is_free).then(|| Some([seat()?, seat()?])).flatten();
         if self.sessions.len() == MAX_SESSIONS || !is_free && seats.is_none() {
-            let unused = self.sessions.iter().filter(|(_, session)| !is_used(session));
+            let unused = self.sessions.iter().filter(|(_, session)| !session.is_used());
             let quietest = *unused.min_by_key(|(_, session)| session.ring.heard())?.0;
             seats = self.sessions.remove(&quietest)?.seats;
         }

@@ -172,10 +172,10 @@ pub async fn accept(listener: TcpListener, routes: watch::Receiver<Route>, room:
             tokio::select! {
                 biased;
                 _ = changes.changed() => {}
-                () = serve(Application(socket), &pair, &service) => {}
+                () = serve(Application::from(socket), &pair, &service) => {}
             }
         };
-        if let Err(cause) = Application::new(socket).and_then(|it| room.run(&counts, it.0, work)) {
+        if let Err(cause) = Application::new(socket).and_then(|it| room.run(&counts, it.socket, work)) {
             counts.refusals.add(1);
             warn!("{counts}: refused a connection: {cause}");
         }
@@ -185,7 +185,7 @@ pub async fn accept(listener: TcpListener, routes: watch::Receiver<Route>, room:
 async fn serve(application: Application, pair: &Pair, service: &str) {
     let opened = tokio::select! {
         opened = Box::pin(pair.open(service)) => opened,
-        _ = wire::until_failed(&application.0) => return,
+        _ = application.until_cut_short() => return,
     };
     match opened {
         Ok(stream) => stream.carry(application, &pair.counts).await,

@@ -76,7 +76,7 @@ impl Stream {
         // The relay may be waiting for a key or for the other socket, and so meet neither failure.
         let failure = async {
             let fault = tokio::select! {
-                cause = until_failed(&application.0) => Fault::Application(cause),
+                cause = application.until_cut_short() => Fault::Application(cause),
                 cause = until_failed(&wire) => Fault::Wire(cause),
             };
             // If the other proxy has gone, no key will come.
@@ -120,7 +120,15 @@ impl Stream {
             let mut delivering = pin!(receiver.deliver(application, counts));
             tokio::select! {
                 biased;
-                sent = &mut sending => return { sent?; delivering.await },
+                sent = &mut sending => {
+                    sent?;
+                    // Whatever becomes of it now, what it has sent must still arrive.
+                    return tokio::select! {
+                        biased;
+                        delivered = delivering => delivered,
+                        _ = until_failed(&application.socket) => Ok(()),
+                    };
+                }
                 delivered = &mut delivering => delivered,
             }
         };
