@@ -113,7 +113,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2852](K2852.md): `revoke` does not erase keys that came back from a stopped copy
 - [K2853](K2853.md) (**open**): after a move, a new key from one master starts the minute again for another master's read keys
 - [K2857](K2857.md) (**open**): a move starts the minute again if the master's node is away for 30 s
-- [K2871](K2871.md) (**open**): 0.4.0's `finalise` skips the upgrade's steps, and a foreign slave gets one key under two IDs
+- [K2871](K2871.md): 0.4.0's `finalise` skips the upgrade's steps, and a foreign slave gets one key under two IDs
 - [K2875](K2875.md): `storage-key` moves a key that was linked to another device into the bundle, without a word
 - [K3021](K3021.md): after two plain moves, a key that was read under a token is given to any other call
 - [K3024](K3024.md): moving a master to the recovery node revives a lost site's finished key
@@ -314,11 +314,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2565](L2565.md): the end of a reply is lost if its reader has half-closed, and stops reading for some minutes
 - [L2590](L2590.md): while the far device is down for seconds, a link draws and drops the near one's whole store, uncounted
 - [L2850](L2850.md): after a takeover, an acknowledged key expires early, and its slave gets 400
-- [L2856](L2856.md) (**open**): `retire-node` loses a key within a silent node, if its one neighbour is back on a very recent copy
+- [L2856](L2856.md): `retire-node` loses a key within a silent node, if its one neighbour is back on a very recent copy
 - [L2870](L2870.md): applying the Kubernetes manifests takes running pods' keys away, so they cannot start again
 - [L2872](L2872.md): Python's `close` finishes a key that a cancelled collection never returned
 - [L3023](L3023.md): moving a master to the recovery node loses an acknowledged key of a lost site
 - [L3042](L3042.md): `backup` to a link or a pipe exits with 0, and the archive does not get there
+- [L3060](L3060.md): the proxy's new probes reset a connection whose sender has closed in order, and its last bytes are lost
+- [L3064](L3064.md): with real link devices, an apply from another directory still leaves a pod unable to start
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -664,7 +666,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
 - [W2310](W2310.md) (**open**): a collected key can be recorded as `expired` if its slave's node then loses its disk
 - [W2320](W2320.md): the search sent a moved slave's call to a copy whose daemon would not admit it
-- [W2321](W2321.md) (**open**): a retry can get new keys after both applications have moved off a dead node
+- [W2321](W2321.md): after `move --stopped`, a retry gets new keys if the home's recorder has lost its disk
 - [W2500](W2500.md): a master that moves away and back within 3 s of a refused call gets a lower ID
 - [W2501](W2501.md): after one old or lost disk, a retry gets a second key although the recorder has its token
 - [W2571](W2571.md): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
@@ -679,14 +681,16 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2760](W2760.md) (**open**): `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
 - [W2761](W2761.md) (**open**): ten seconds of 401s page the operator nearly a minute after they have ended
 - [W2762](W2762.md) (**open**): after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
-- [W2763](W2763.md) (**open**): a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
-- [W2851](W2851.md) (**open**): a retry gets a second key after the new home's lifetime, while the first still waits
+- [W2763](W2763.md): a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
+- [W2851](W2851.md): a retry gets a second key after the new home's lifetime, while the first still waits
 - [W2854](W2854.md): W2501 also gives a second key to a retry within a site that has a recovery node
 - [W2855](W2855.md): W2500's falling ID also comes with far keepers, and with `evacuate --back`
-- [W2874](W2874.md) (**open**): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
+- [W2874](W2874.md): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
 - [W2876](W2876.md) (**open**): `node --check` and `doctor` pass a storage key that does not open the data
 - [W2878](W2878.md) (**open**): between a move's two proposals, a slave does collect new keys, against the manual
-- [W3044](W3044.md) (**open**): a gateway's machine with no `gateway.toml` passes every check, and counts as cover
+- [W3020](W3020.md): after `move --stopped`, a retry gets a second key if its token came from a home that has been retired
+- [W3026](W3026.md): after a lost disk, a retry gets a second key if its slave has moved and the pair has been shielded
+- [W3044](W3044.md): a gateway's machine with no `gateway.toml` passes every check, and counts as cover
 - [W3061](W3061.md): after more than 256 collections at once, the Python client gives a replayed ID its key again, with no mark
 
 ## Replies that are lost
@@ -908,8 +912,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2594](S2594.md): after a peer's outage, a master that sends tokens gets `quota` for all its pairs until the refused calls' keys expire
 - [S2595](S2595.md): after a slow spell at the far gateway, all of a master's pairs stay stopped until keys that nobody was given expire
 - [S2599](S2599.md) (**open**): a slow device that keeps up with its link gives no key at all while it has a backlog
-- [S2620](S2620.md) (**open**): a `renew` that misses a machine with its key in an HSM blocks that machine's renewals, and every later change exits with 1
-- [S2626](S2626.md) (**open**): `replace` exits with 0 but makes a bundle that cannot start, if `node.toml` names the machine's key by a URI
+- [S2620](S2620.md): a `renew` that misses a machine with its key in an HSM blocks that machine's renewals, and every later change exits with 1
+- [S2626](S2626.md): `replace` exits with 0 but makes a bundle that cannot start, if `node.toml` names the machine's key by a URI
 - [S2627](S2627.md): two machines that run `storage-key --wrap` at once can leave one, which exited with 0, unable to open its data
 - [S2629](S2629.md): once a lost site is retired, moving either application stops retries for its keys within the site
 - [S2650](S2650.md): a recovery node is accepted for a site that can never be recovered, and nothing says so
@@ -926,8 +930,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2821](S2821.md): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
 - [S2822](S2822.md): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
 - [S3041](S3041.md) (**open**): an IPsec tunnel that is taken out of the file drops its subnets' traffic until strongSwan is reloaded
-- [S3043](S3043.md) (**open**): after another copy renews a node that is down, this copy can send that node no settings
-- [S3046](S3046.md) (**open**): a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
+- [S3043](S3043.md): after another copy renews a node that is down, this copy can send that node no settings
+- [S3046](S3046.md): a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
+- [S3065](S3065.md): callers that have ended keep their seats at the called proxy, which can then refuse every connection for good
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1064,7 +1069,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2601](P2601.md) (**open**): across a gateway, a busy pair's retry is refused after seconds, not after a minute
 - [P2628](P2628.md) (**open**): while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
 - [P2630](P2630.md) (**open**): a machine whose token is away passes `/servingz`, so the balancer sends it every new connection and each one fails
-- [P2670](P2670.md) (**open**): the project's client asks an overloaded node seven times in a second, so an overload serves almost no normal pair
+- [P2670](P2670.md): the project's client asks an overloaded node seven times in a second, so an overload serves almost no normal pair
 - [P2734](P2734.md): when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
 - [P2737](P2737.md) (**open**): three common kinds of key in a token are refused, with only a PKCS#11 code
 - [P2790](P2790.md) (**open**): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
@@ -1077,6 +1082,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2820](P2820.md): when a backlog is revoked or expires at once, all other pairs at its site stop for seconds
 - [P2823](P2823.md): a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
 - [P2877](P2877.md) (**open**): a wrapped `second-mask.key` in the directory makes its node refuse each change of the map
+- [P3004](P3004.md): slaves that collect a backlog fill their site's line, and a critical pair is refused
 - [P3022](P3022.md): a dead key gets `catching_up` for good if its ID is from the master's recovery node
 - [P3025](P3025.md): a moved master's retry waits for the slave's dead site, although the key's source is running
 - [P3062](P3062.md): under a CA with name constraints, the Java client refuses good certificates that 0.5.0 took
