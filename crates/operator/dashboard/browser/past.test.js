@@ -42,6 +42,8 @@ describe("past and future", { concurrency: 3 }, () => {
       }
       await page.setViewportSize({ width: 360, height: 720 });
       assert.deepEqual(await cutOff(page), []);
+      await page.getByLabel("Filter the timeline").fill("nobody");
+      await sees(page, "#past", "Nothing matches the filter.");
       await page.getByLabel("Filter the timeline").fill("M2 -> bob");
       await page.locator("#past li", { hasText: "m1" }).first().waitFor({ state: "detached" });
       await sees(page, "#past li", "m2 → bob");

@@ -33,4 +33,6 @@ test("a shortage's report does not say PASS, and says who was refused and why", 
   );
   assert.equal((await rows("Alarms")).filter((row) => row.startsWith("shortage")).length, 1);
   assert.deepEqual([await cutOff(page), problems], [[], []]);
+  await page.setViewportSize({ width: 360, height: 720 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 });

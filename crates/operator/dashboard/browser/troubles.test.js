@@ -77,6 +77,34 @@ describe("troubles", { concurrency: 4 }, () => {
     await sees(page, "#alarms li li", "peer-down");
   });
 
+  onNetwork(
+    "standbys.toml",
+    "long advice shows whole, and its commands are set apart",
+    async (page, cluster) => {
+      const step = "Run `keybraid plan --dir` first.";
+      await page.route("**/api/overview*", async (route) => {
+        const slow = [{ site: "east", cause: "link", at: [], what: "Calls waited.", step }];
+        const answer = await route.fetch().then(
+          (it) => it.json(),
+          () => null,
+        );
+        await route.fulfill({ json: { ...answer, slow } }).catch(() => {});
+      });
+      await sees(page, "#slow code", "keybraid plan --dir");
+      await page.unrouteAll({ behavior: "wait" });
+
+      cluster.kill("west", "west.standby");
+      await page.getByRole("button", { name: "west is down" }).click();
+      await until("all of the advice is in its panel", async () => {
+        const [advice, panel] = await Promise.all(
+          ["#alarms .advice", "#alarms"].map((it) => page.locator(it).first().boundingBox()),
+        );
+        return Boolean(advice && panel && advice.y + advice.height <= panel.y + panel.height);
+      });
+      await sees(page, "#alarms .advice code", "evacuate");
+    },
+  );
+
   onNetwork("network.toml", "a dead relay is amber, and a total outage is red", async (page, cluster) => {
     cluster.kill("north");
     await sees(page, "#alarms", "north is down");

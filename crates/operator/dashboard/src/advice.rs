@@ -149,8 +149,8 @@ fn advice(kind: AlarmKind) -> &'static str {
             "A slave has left too many keys uncollected. Bring it back, or revoke it, which erases them."
         }
         AlarmKind::RolledBack => {
-            "It started from an old or empty disk. Unless it was just replaced, find who restored the disk, \
-             and destroy the copy."
+            "It started from an old or empty disk. That is expected after a replacement, or if take-over was forced \
+             on a machine that was behind. Otherwise find who restored the disk, and destroy the copy."
         }
         AlarmKind::OneCopy => {
             "One of the two lost its disk, and is being sent its keys again. Until this clears, keep the other's \
@@ -198,5 +198,17 @@ fn advice(kind: AlarmKind) -> &'static str {
              does not answer is off, run `admin DIR take-over --all`. This machine may be behind its partner: \
              that then discards its reserves, and can lose keys between the site's own applications."
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// W2896.
+    #[test]
+    fn the_alarm_that_follows_an_advised_takeover_names_that_as_a_cause() {
+        assert!(advice(AlarmKind::NoActive).contains("take-over"));
+        assert!(advice(AlarmKind::RolledBack).contains("take-over"));
     }
 }

@@ -37,12 +37,12 @@ pub(crate) struct Timeline<'a> {
 }
 
 impl<'a> Timeline<'a> {
-    /// Only rows with `part` in a name, in either case.
+    /// Only rows with `part` in a name, in either case, and with or without spaces around a pair's arrow.
     pub fn new(report: &'a Report, part: &str) -> Self {
-        let part = part.to_lowercase();
+        let part = Vec::from_iter(part.split('→').map(str::trim)).join("→").to_lowercase();
         let fits = |name: &str| name.to_lowercase().contains(&part);
         let episodes = report.episodes.iter().filter(|it| {
-            fits(&format!("{} → {}", it.master, it.slave))
+            fits(&format!("{}→{}", it.master, it.slave))
                 || it.links.iter().flatten().flatten().any(|end| fits(end))
         });
         // Every machine has some role, and only becoming the active one later is news.
@@ -55,7 +55,8 @@ impl<'a> Timeline<'a> {
             missing: &report.missing,
             hours: &report.hours,
             episodes: latest(episodes.collect(), |it| it.until),
-            events: latest(events.collect(), |it| it.until),
+            // The page shows only when a role began.
+            events: latest(events.collect(), |it| if it.kind == "role" { it.from } else { it.until }),
         }
     }
 }
@@ -65,4 +66,50 @@ fn latest<T>(mut rows: Vec<T>, until: impl Fn(&T) -> Time) -> (usize, Vec<T>) {
     rows.sort_by_key(|row| std::cmp::Reverse(until(row)));
     rows.truncate(MAX_ROWS);
     (count, rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use keybraid_core::{Priority, Refusal};
+
+    use super::*;
+
+    fn empty() -> Report {
+        Report::new(Span { from: 0, until: 100_000 }, Vec::new())
+    }
+
+    /// W2893.
+    #[test]
+    fn a_pair_is_found_however_its_arrow_is_spaced() {
+        let mut report = empty();
+        report.episodes.push(Episode {
+            master: "alice".into(),
+            slave: "bob".into(),
+            class: Priority::Normal,
+            caller: "master",
+            from: Time(1000),
+            until: Time(2000),
+            calls: 1,
+            reason: Refusal::Shortage,
+            links: None,
+        });
+        let found = |part| Timeline::new(&report, part).episodes.0;
+        assert_eq!(["alice→bob", "Alice → bob", "alice →", "→bob", "bob→alice"].map(found), [1, 1, 1, 1, 0]);
+    }
+
+    /// W2895.
+    #[test]
+    fn a_change_of_role_is_sorted_by_the_time_that_the_page_shows() {
+        let event = |kind, from, until| Event {
+            from: Time(from),
+            until: Time(until),
+            node: "west".into(),
+            kind,
+            detail: "active".into(),
+        };
+        let mut report = empty();
+        report.events = vec![event("role", 20_000, 100_000), event("down", 50_000, 60_000)];
+        let kinds = Vec::from_iter(Timeline::new(&report, "").events.1.iter().map(|it| it.kind));
+        assert_eq!(kinds, ["down", "role"]);
+    }
 }

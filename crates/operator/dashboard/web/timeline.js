@@ -76,6 +76,9 @@ function draw({ since, until, missing, hours, episodes, events }) {
   const sums = `${format.count(keys, "key")} by the hour, ${format.count(episodes[0], "episode")} of refusals`;
   const left = episodes[0] + events[0] - refusals.length - others.length;
   const more = missing.length > 1 ? `, as are ${missing.length - 1} more` : "";
+  const otherwise = filter.value.trim()
+    ? "Nothing matches the filter."
+    : "No refusal, alarm or outage is on record.";
   return [
     html(
       "div",
@@ -87,7 +90,7 @@ function draw({ since, until, missing, hours, episodes, events }) {
     ...missing
       .slice(0, 1)
       .map(({ node, why }) => html("p", "hint warn", `The record of ${node} is incomplete${more}: ${why}`)),
-    list("all", [...refusals, ...others], "No refusal, alarm or outage is on record."),
+    list("all", [...refusals, ...others], otherwise),
     ...(left
       ? [hint(`${format.count(left, "earlier row")} left out. Filter by name, or run keybraid report.`)]
       : []),

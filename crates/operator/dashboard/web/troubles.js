@@ -3,6 +3,9 @@
 import { bar, button, byId, heading, hint, html, keyed, list, MAX_ROWS, show, span } from "./dom.js";
 import * as format from "./format.js";
 
+/** @param {string[]} parts Text and commands by turns. */
+const withCommands = (parts) => parts.map((part, at) => (at % 2 ? html("code", "", part) : part));
+
 /** @param {Overview} overview @param {Followed | null} followed @param {Actions} actions */
 export function showUnserved({ going_without: { count, wants } }, followed, actions) {
   const rows = wants.slice(0, MAX_ROWS).map((want) => {
@@ -25,10 +28,16 @@ export function showUnserved({ going_without: { count, wants } }, followed, acti
 export function showSlow({ slow }, actions) {
   const rows = slow.slice(0, MAX_ROWS).map(({ site, cause, at, what, step }, index) => {
     const row = button(() => actions.reveal([site]), "", span(site), span(cause, "warn"));
-    row.title = `${what} ${step}`;
+    row.title = `${what} ${step.replaceAll("`", "")}`;
     return keyed(
       [site, cause, at],
-      html("div", "cause", row, html("p", "advice", what), ...(index ? [] : [hint(step)])),
+      html(
+        "div",
+        "cause",
+        row,
+        html("p", "advice", what),
+        ...(index ? [] : [html("p", "hint", ...withCommands(step.split("`")))]),
+      ),
     );
   });
   byId("slow").hidden = !slow.length;
@@ -58,7 +67,6 @@ export function showAlarms(overview, causes, opened, actions) {
 /** @param {Overview} overview @param {Cause} cause @param {Actions} actions */
 function details(overview, { kind, alarms }, actions) {
   const parts = alarms.find((alarm) => alarm.kind === kind)?.advice ?? [];
-  const advice = parts.map((part, at) => (at % 2 ? html("code", "", part) : part));
   // The links that have failed come before what follows from them.
   const ordered = alarms.toSorted((a, b) => b.about.length - a.about.length);
   const rows = ordered.slice(0, MAX_ROWS).map(({ kind, about, raised_by }) => {
@@ -67,7 +75,7 @@ function details(overview, { kind, alarms }, actions) {
     return keyed([kind, about], row);
   });
   return [
-    html("p", "advice", ...advice),
+    html("p", "advice", ...withCommands(parts)),
     ...facts(overview, kind).slice(0, MAX_ROWS).map(hint),
     ...(rows.length > 1 ? [list("alarms", rows, "")] : []),
   ];

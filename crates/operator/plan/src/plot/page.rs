@@ -5,8 +5,8 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use super::Chart;
 
 const STYLE: &str = "\
-body{font:15px/1.5 sans-serif;color:#222;background:#fff;max-width:900px;margin:2em auto;padding:0 1em}\
-table{border-collapse:collapse;margin:1em 0;font-variant-numeric:tabular-nums}\
+body{font:15px/1.5 sans-serif;color:#222;background:#fff;max-width:900px;margin:2em auto;padding:0 1em;overflow-wrap:break-word}\
+table{display:block;overflow-x:auto;border-collapse:collapse;margin:1em 0;font-variant-numeric:tabular-nums}\
 th,td{text-align:left;vertical-align:top;padding:.25em 1.2em .25em 0;border-bottom:1px solid #ddd}\
 svg{width:100%;margin:.5em 0}";
 
