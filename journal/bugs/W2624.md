@@ -18,4 +18,8 @@ By reading, the node logs `the storage key has changed` at each start while that
 
 **Cause, traced.** `run` in `crates/keybraid/src/commands/storage_key.rs` takes any `storage.key.next` for an unfinished change, and returns success. It does not compare that with `storage.key`. `change_if_asked` in `crates/site/node/src/custody.rs` logs the line although `change_to` had nothing to do.
 
-**Fix.** If both files hold the same secret, the last change is finished, so write a new one. Say so when an unfinished one is kept. Log only a real change, and have the manual say when the file may go.
+**Fix.** If both files hold the same key, the command exits with 2, and says to delete `storage.key.next` once the machine has that `storage.key`. It does not write over the file itself, since it cannot see what has been published. The manual now says when the file may go.
+
+A node still logs the line at each start while the file is there. An operator who has restarted it during a change needs that, and now has no stale file to mistake for a new one.
+
+**Test.** `bugs/cases/w2624_second_change_makes_no_key.py`.

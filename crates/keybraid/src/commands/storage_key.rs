@@ -66,6 +66,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
     // The data may be under it already, so it is never written over.
     if let Some(next) = file.read_next()? {
+        // In a read-only bundle nobody renames it. Only the operator knows whether the machine has this `storage.key` yet.
+        let uri = |key: &StorageKey| key.wrapper.as_deref().map(|it| it.uri().to_owned());
+        ensure!(
+            !args.no_wait
+                || !file.read().is_ok_and(|key| key.secret == next.secret && uri(&key) == uri(&next)),
+            "the last change is finished. Once the machine has this {} too, delete {} and run this again",
+            file.path.display(),
+            file.next_path().display()
+        );
         let is_as_asked = match next.wrapper {
             Some(wrapper) => !args.no_wrap && args.wrap.is_none_or(|uri| uri.trim() == wrapper.uri()),
             None => args.wrap.is_none(),
