@@ -1,4 +1,6 @@
-# S2121: a node that stops during a call to its token crashes
+# S2121: a program that ends during an overdue call to its HSM can crash
+
+**Known issue.** It is fixed for nodes and commands. A program that uses our client libraries can still end with a signal.
 
 **Found by** a model reviewing `end_token_calls`, the first fix of a crash that had shown once.
 
@@ -8,6 +10,6 @@
 
 **Fix.** A process that has loaded a module ends by `_exit`, once its log is written. Nothing waits.
 
-**Not covered.** A program that uses our client libraries has its own exit. They join each call's thread, unless it is overdue.
+**Not covered.** A program that uses our client libraries has its own exit. They join each call's thread, unless it is overdue. A library cannot skip its program's exit handlers, so a fix would keep the module in a process of its own.
 
-**Test.** `bugs/cases/s2121_exit_crashes_in_the_token.py`.
+**Test.** `bugs/cases/s2121_exit_crashes_in_the_token.py`, whose second case is expected to fail.

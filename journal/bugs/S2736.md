@@ -1,4 +1,6 @@
-# S2736: each command leaves its session open in the token, so a shell loop uses up a small HSM's sessions
+# S2736: a program that uses our client libraries leaves its session open in the token as it ends
+
+**Known issue.** A token that keeps such sessions for a while can run out of them. It is fixed for commands and nodes, with which it was found.
 
 **Found by** a model trying faults from public reports.
 
@@ -16,6 +18,8 @@
 
 **Cause, traced.** Sessions stay in `Module::idle` (`crates/site/tls/src/pkcs11/token.rs`), and `exit_without_destructors` (`crates/site/node/src/command.rs`) also skips the module's own tidying.
 
-**Fix.** Before exit, if no call is overdue, close the sessions and finalise, on a thread with a short limit.
+**Fix.** Each of our own programs closes its sessions before it ends, unless a call is under way. That has a thread of its own, and a limit of 1 s, which is the most that it costs. The module is not finalised, since other threads may still enter it.
 
-**Elsewhere.** By reading, a failing node that restarts each second does this too, and can shut out other machines that share the token.
+**What is left.** A library has no such moment. It could close a token's sessions when its last client is dropped.
+
+**Tests.** `bugs/cases/s2736_sessions_stay_open.py`, whose second case is expected to fail.

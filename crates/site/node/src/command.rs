@@ -97,6 +97,7 @@ impl Process {
         drop(flush_when_dropped);
         // A call to a token may never return, so it cannot be waited for.
         if keybraid_tls::has_loaded_a_module() {
+            keybraid_tls::close_sessions();
             exit_without_destructors(code);
         }
         code

@@ -2,7 +2,7 @@
 //   hang    no signature is made while it exists
 //   busy    likewise, but the thread stays inside SoftHSM2, and an exit takes its time. The file `inside` shows such a thread.
 //   locks   the token warns after two wrong PINs, and locks after three
-// Each wrong PIN adds a byte to the file `wrong`.
+// Each wrong PIN adds a byte to the file `wrong`, and each session one to `opened` and one to `closed`.
 #include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -12,7 +12,7 @@
 
 typedef unsigned long word;
 typedef word (*function)();
-enum { GET_TOKEN_INFO = 6, GET_SESSION_INFO = 15, LOGIN = 18, SIGN = 43, FUNCTIONS = 68 };
+enum { GET_TOKEN_INFO = 6, OPEN_SESSION = 12, CLOSE_SESSION = 13, GET_SESSION_INFO = 15, LOGIN = 18, SIGN = 43, FUNCTIONS = 68 };
 enum { PIN_INCORRECT = 0xa0, FINAL_TRY = 0x20000, LOCKED = 0x40000, FLAGS_AT = 96 };
 static struct list { unsigned char version[2]; function at[FUNCTIONS]; } *real, own;
 
@@ -27,6 +27,7 @@ static void add_byte(const char *name) {
     char path[4096];
     snprintf(path, sizeof path, "%s/%s", getenv("HSM"), name);
     FILE *file = fopen(path, "a");
+    if (!file) return;
     fputc('x', file);
     fclose(file);
 }
@@ -36,6 +37,17 @@ static word get_token_info(word slot, char *info) {
     long wrong = size_of("locks") < 0 ? 0 : size_of("wrong");
     *(word *)(info + FLAGS_AT) |= wrong > 2 ? LOCKED : wrong == 2 ? FINAL_TRY : 0;
     return outcome;
+}
+
+static word open_session(word slot, word flags, void *application, void *notify, word *session) {
+    word outcome = real->at[OPEN_SESSION](slot, flags, application, notify, session);
+    if (!outcome) add_byte("opened");
+    return outcome;
+}
+
+static word close_session(word session) {
+    add_byte("closed");
+    return real->at[CLOSE_SESSION](session);
 }
 
 static word log_in(word session, word user, char *pin, word length) {
@@ -61,6 +73,7 @@ word C_GetFunctionList(struct list **list) {
     ((function)dlsym(library, "C_GetFunctionList"))(&real);
     own = *real;
     own.at[GET_TOKEN_INFO] = get_token_info, own.at[LOGIN] = log_in, own.at[SIGN] = sign;
+    own.at[OPEN_SESSION] = open_session, own.at[CLOSE_SESSION] = close_session;
     *list = &own;
     return 0;
 }

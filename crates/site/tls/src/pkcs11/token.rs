@@ -22,6 +22,7 @@ pub(super) const QUICK: Duration = Duration::from_secs(3);
 pub(super) const SLOW: Duration = Duration::from_secs(30);
 /// For making a key. RSA can take this long on a smart card.
 pub(super) const VERY_SLOW: Duration = Duration::from_secs(300);
+const CLOSE_LIMIT: Duration = Duration::from_secs(1);
 /// While this many calls to a module are overdue, others fail at once.
 const MAX_OVERDUE: usize = 8;
 /// Some modules see that a token is back only when they are initialised.
@@ -34,6 +35,23 @@ static MODULES: Mutex<Modules> = Mutex::new(Vec::new());
 /// If so, an ordinary exit runs its destructors, which crash any thread that is still in it.
 pub fn has_loaded_a_module() -> bool {
     !lock(&MODULES).is_empty()
+}
+
+/// For a process that is ending, since some tokens keep a session until it times out. A module with a call under way is
+/// left alone, and one that does not answer is not waited for.
+pub fn close_sessions() {
+    let (modules, (done, closed)) = (lock(&MODULES).clone(), mpsc::channel());
+    let close = move || {
+        for (_, module) in modules.iter().filter(|((process, _), _)| *process == std::process::id()) {
+            if let Ok(_alone) = module.in_use.try_write() {
+                lock(&module.idle).clear();
+            }
+        }
+        let _ = done.send(());
+    };
+    if thread::Builder::new().name("pkcs11".into()).spawn(close).is_ok() {
+        let _ = closed.recv_timeout(CLOSE_LIMIT);
+    }
 }
 
 pub(super) enum Fault {
