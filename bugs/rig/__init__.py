@@ -6,6 +6,7 @@ net           a running network: its applications, and the operator's commands
 machine       one of its processes: its folder, faults and metrics
 client        a plain blocking ETSI 014 client
 load          calls in the background, or on a schedule
+backlogs      keys that nobody collects
 stalls        when the host takes a core
 lines         slow, long or cut lines between machines
 operators     several operators, their approvals and their ways to the nodes

@@ -1,6 +1,6 @@
 # L1200: a slave that drops a reply, and collects newer keys for a minute or up to a quota before it retries, loses that key
 
-**Limit of the design.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. So does one that closes at once with its reply unread, with or without a token ([L1490](L1490.md)), and sooner past twice `quota_keys` keys. After a late close, only the master's limit can take it ([K1481](K1481.md)). Retry first.
+**Known issue.** A slave that pipelines or drops a reply under an `Idempotency-Key` loses that key if it collects newer ones for a minute before it retries. So does one that closes at once with its reply unread, with or without a token ([L1490](L1490.md)), and sooner past twice `quota_keys` keys. After a late close, only the master's limit can take it ([L2452](L2452.md)). Retry first.
 
 **Found by** a model checking a record of clients against the promises.
 
@@ -18,6 +18,8 @@
 **Cause.** The second request counts as a sign that the reply was read. A key that was read under a token is finished after `MOVED_ON_AFTER` (`crates/site/core/src/stock/ledger/read.rs`).
 
 **A fix to try.** No node can tell this Bob from one who read the reply. To keep every such key for its lifetime would leave used keys on both disks for an hour, and fill the master's limit. So let a slave say which replies it has read, and finish its keys only then. Short of that, this is a limit of the design, which the README's table and the threat model now state.
+
+**Why it stays.** That acknowledgement is a new interface, which others' clients would not send. Without it, each way of keeping the key longer breaks the promise that used keys are erased, or the bound on memory.
 
 **After a close.** The node cannot tell these from a slave that read its reply either, since libraries and proxies close in order both ways.
 

@@ -1,6 +1,6 @@
 # L15: IDs can fall if both of a pair's nodes have a second copy, or after a false `take-over`
 
-**Limit of the design.** IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other. So they can after a false `take-over`, if the machine that was left still has its recorder.
+**Known issue.** IDs can fall if both of a pair's nodes have a second copy, and the originals reach only each other. So they can after a false `take-over`, if the machine that was left still has its recorder.
 
 It is a limit, which the [threat model](../../docs/threat-model.md#delivery) states. Its proof has been [checked](../reviews/impossibility-proofs.md).
 
@@ -29,6 +29,8 @@ It is a limit, which the [threat model](../../docs/threat-model.md#delivery) sta
 A lone machine refuses at the first call after its destination falls silent, and refuses pairs of its own while it has no quorum of witnesses. With two sites, that is whenever the other is down.
 
 **Tests.** `scripted/rivals.rs`, in which `ids_fall_only_if_…` shows the limit. None shows a follower's copy.
+
+**Why it stays.** Two originals that reach only each other see just what a healthy pair sees in a plain split. So a fix must refuse both. [That was tried](#an-attempt): it stopped healthy pairs, and did not mend the false `take-over`. To mend that too, each call would wait for a quorum of witnesses.
 
 ## With recorders
 

@@ -1,5 +1,7 @@
 # P2734: when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
 
+**Known issue.** Set `networkaddress.cache.ttl` and `networkaddress.cache.negative.ttl` to a second or so, or give each machine a lasting address.
+
 **Found by** a model trying faults from public reports.
 
 **Promise.** CLI23: it fails over as the Rust client does. Also OPS74, whose steps these are.
@@ -16,6 +18,8 @@
 
 **Cause, traced.** `Connection.dial` (`java/src/main/java/keybraid/Connection.java`) uses `InetAddress.getAllByName`, which the JDK caches for 30 s. A redial just as a pod stops caches the address that is about to go. A rolling restart takes under 30 s for both.
 
-**Fix.** The library cannot turn that cache off for itself alone. So give each machine a Service with a lasting address. At least tell Java users to set `networkaddress.cache.ttl` and its negative twin.
+**A fix to try.** The library cannot turn that cache off for itself alone. So give each machine a Service with a lasting address. At least tell Java users to set `networkaddress.cache.ttl` and its negative twin.
 
 **Elsewhere.** By reading, a cluster's DNS can cache as long, and that would hit every client.
+
+**Test.** `bugs/cases/p2734_java_keeps_an_old_address.py`, with one machine.

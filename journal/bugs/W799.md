@@ -1,11 +1,13 @@
 # W799: a cut link raises no alarm while its reserve is full and its device's count stands still
 
-**Limit of the design.** A cut link raises no alarm while its reserve is full and its device's count stands still. `status` gives its supply as unknown.
+**Known issue.** A cut link raises no alarm while its reserve is full and its device's count stands still. `status` gives its supply as unknown.
 
 **Found by** a model reading the journal against the code.
 
 **Still open.** Such a device answers just as a sound one with a full store does, as [W19](W19.md) shows. An alarm for that state would fire for sound idle links, and only drawing key to waste tells the two apart.
 `a_links_supply_is_unknown_while_its_devices_count_has_stopped_below_its_backlog` expects the failure.
+
+**Why it stays.** The only other answer draws and discards key from a device that shows no new key. That would drain a satellite's or courier's store while nothing is wrong ([L1491](L1491.md)), and breaks the promise that a full link leaves its device's key where it is.
 
 The other four are fixed:
 

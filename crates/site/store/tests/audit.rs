@@ -512,3 +512,19 @@ fn no_writer_can_make_an_orderly_stop_look_like_a_crash() {
     assert!(!gaps(&store, AuditQuery::default()).contains(&GapCause::Crash));
     assert!(late.iter().all(Option::is_some), "a writer was told that its entry is durable");
 }
+
+#[test]
+fn copies_from_another_node_would_not_push_out_a_nodes_own_entries() {
+    let dir = tempdir().unwrap();
+    let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
+    let own = entry(1 << 20, now_ms() - (1 << 20));
+    store.commit(&Batch { writes: vec![], audit: vec![own.clone()] }).unwrap();
+    for round in 0..50 {
+        let copy = |index| AuditEntry { event: AuditEvent::IssuedCopy, unix_ms: now_ms(), ..entry(index, 0) };
+        let audit = (round * 2500..(round + 1) * 2500).map(copy).collect();
+        store.commit(&Batch { writes: vec![], audit }).unwrap();
+        store.audit().export(&ExportQuery { from: u64::MAX, ..ExportQuery::default() }).unwrap();
+    }
+    let found = search(&store, AuditQuery { id: Some(own.id), ..AuditQuery::default() });
+    keybraid_bugs::open_bug("W2446", "has gone", || assert_eq!(found, [own], "its only own entry has gone"));
+}

@@ -1,7 +1,7 @@
 //! Networks with little key to spare, where a poor choice of paths feeds on itself.
 
-use keybraid_core::{Limits, Tuning};
-use keybraid_model::Scenario;
+use keybraid_core::{Limits, NodeId, Priority, Tuning};
+use keybraid_model::{Scenario, Traffic};
 use keybraid_sim::generate::{Recipe, Shape};
 use keybraid_sim::scenario::{Settings, simulate};
 
@@ -79,4 +79,21 @@ fn what_holds_bulk_back_burns_no_key_where_there_is_no_bulk() {
     assert!(is_within(each[0], 200), "{:?}", each[0]);
     assert!(!is_within(unfixed, 200), "it holds without the fix: {unfixed:?}");
     assert!(is_within([0, 1].map(|band| each.iter().map(|it| it[band]).sum()), 1000), "{each:?}");
+}
+
+/// Sixteen flows each ask for 24 kbit/s.
+#[test]
+fn each_flow_of_bulk_on_an_overloaded_grid_would_get_most_of_its_fair_share() {
+    let recipe = Recipe { nodes: 24, head_start_s: 5.0, duration_s: 100.0, ..Recipe::new(Shape::Grid) };
+    let flow = |number: u16| {
+        let [from, to] = [7 * number, 7 * number + 1 + 13 * number % 23].map(|it| NodeId(it % 24));
+        Traffic { priority: Priority::Bulk, key_bits: 8192, rekey_hz: 3.0, ..Traffic::new(from, to, 1) }
+    };
+    let scenario = Scenario { traffic: (0..16).map(flow).collect(), ..recipe.generate().unwrap() };
+    let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty(), "{report}");
+    let least = report.shortages[0].least_fair_share.as_ref().unwrap().fraction;
+    keybraid_bugs::open_bug("P2797", "of its share", || {
+        assert!(least >= 0.8, "one got {least} of its share")
+    });
 }

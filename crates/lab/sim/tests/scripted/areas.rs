@@ -119,3 +119,34 @@ fn a_far_pair_is_served_while_only_its_source_has_an_undivided_map() {
     let refused = refusal(&net.ask(&Pair::new(1, NodeId(0), NodeId(4))));
     assert_eq!(refused, None);
 }
+
+/// A city is 600 km from the next, as on a continent of a hundred.
+#[test]
+fn a_first_call_would_be_served_across_the_whole_mainland() {
+    const HOPS: u16 = 12;
+    let links = Vec::from_iter((0..2 * HOPS).map(|it| (it, (it + 1) % (2 * HOPS))));
+    let km = |node: usize| 600.0 * node.min(usize::from(2 * HOPS) - node) as f64;
+    let mut net = divided(&links, &Vec::from_iter(0..2 * HOPS), km, 30 * SECOND);
+    let pair = Pair::new(0, NodeId(0), NodeId(HOPS));
+    let first = refusal(&net.ask(&pair));
+    net.wait(SECOND);
+    net.rekey(&pair);
+    keybraid_bugs::open_bug("P2439", "Some(WarmingUp)", || assert_eq!(first, None));
+}
+
+#[test]
+fn most_calls_over_young_links_would_find_their_keys_in_stock() {
+    let [young, older] = [10, 25].map(|head_start_s| {
+        let (mut net, _) = slow_pair(head_start_s * SECOND);
+        let waits_for_a_shipment = |number: &u32| {
+            let began = net.now();
+            net.rekey(&Pair::new(*number, NodeId(0), NodeId(6)));
+            net.now() > began + 10 * MILLISECOND
+        };
+        (1..=30).filter(waits_for_a_shipment).count()
+    });
+    assert!(older <= 15, "{older} of 30 waited although the links were older");
+    keybraid_bugs::open_bug("P2438", "a shipment each", || {
+        assert!(young <= 15, "{young} of 30 calls waited for a shipment each")
+    });
+}

@@ -197,3 +197,22 @@ fn a_refused_export_is_unseen_or_in_doubt_if_its_master_has_moved() {
         }
     }
 }
+
+#[test]
+fn takeovers_would_leave_no_key_counted_as_uncollected() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().add_standby(A);
+    net.rekey_for(5 * SECOND, &pair);
+    net.within(5 * SECOND, |net| net.status(A).uncollected_keys == 0);
+    for _ in 0..3 {
+        let death = net.begin(Fault::Kill(A, Default::default()).at(Which::Active));
+        net.wait(SECOND);
+        net.end(death);
+        net.rekey_for(5 * SECOND, &pair);
+    }
+    net.wait(30 * SECOND);
+    let left = net.status(A).uncollected_keys;
+    open_bug("W2894", "uncollected", || {
+        assert_eq!(left, 0, "keys that nobody was given count as uncollected")
+    });
+}

@@ -1,6 +1,7 @@
 //! What applications are promised about each key.
 
 mod absence;
+mod ages;
 mod blind;
 mod carried;
 mod closes;
@@ -19,7 +20,7 @@ mod sizes;
 mod visits;
 
 use keybraid_core::{CollectRequest, Denied, Limits, MILLISECOND, Refusal, SECOND};
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
+use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
 
@@ -186,4 +187,18 @@ fn a_slave_that_guesses_at_ids_is_held_back_and_its_other_pairs_are_not() {
     assert!((1000..=1001 + 10 * (net.now() - started).div_ceil(SECOND)).contains(&answered), "{answered}");
     net.rekey(&pair);
     net.collect(&Pair::new(1, A, B), &others).unwrap();
+}
+
+#[test]
+fn no_key_would_be_issued_once_its_slaves_node_has_died_in_silence() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(5 * SECOND, &pair);
+    net.begin(Fault::Kill(B, Crash { silent: true, ..Crash::default() }));
+    net.wait(SECOND / 2);
+    let is_issued = net.ask(&pair).is_ok();
+    net.wait(3 * SECOND);
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
+    keybraid_bugs::open_bug("P2447", "cannot collect", || {
+        assert!(!is_issued, "the master has a key that her slave cannot collect")
+    });
 }

@@ -589,3 +589,13 @@ fn a_standby_has_the_entries_of_a_commit_that_outlasts_its_session() {
         assert_eq!(entries, 1, "pledged: {is_pledged}");
     }
 }
+
+#[test]
+fn a_first_try_would_be_served_however_far_the_recorder() {
+    let (mut net, pair) = with_far_recorders(150.0, 60);
+    let first_tries = Vec::from_iter((0..10).map(|_| {
+        net.wait(4 * SECOND);
+        refusal(&net.ask(&pair))
+    }));
+    keybraid_bugs::open_bug("P2456", "Some(Overloaded)", || assert_eq!(first_tries, [None; 10]));
+}

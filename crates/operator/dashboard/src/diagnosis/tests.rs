@@ -116,3 +116,13 @@ fn a_site_is_unfit_by_the_length_of_its_machines_stalls_and_not_by_their_number(
     }
     assert_eq!(verdicts("west", 250.0, 5), (Verdict::Ok, vec![]));
 }
+
+#[test]
+fn a_site_would_be_unfit_for_one_stall_that_makes_a_rekey_late() {
+    let network =
+        network(|at, thing, s, nth| ((at, thing, s, nth) == ("east", "wake", 0, 0)).then_some(230.0));
+    let all = Measured::from_iter(network.iter().map(|(name, timings)| (*name, timings)));
+    let site = Site::new("east", ["east".into()], &all);
+    let is_unfit = site.stalls().iter().chain([&site.fitness()]).any(|it| it.verdict == Verdict::Risk);
+    keybraid_bugs::open_bug("W2413", "called fit", || assert!(is_unfit, "it is called fit"));
+}

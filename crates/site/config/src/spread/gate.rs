@@ -208,4 +208,17 @@ mod tests {
             }
         }
     }
+
+    /// The audit allows 2 s for that, and for starting the process too.
+    #[test]
+    fn the_last_machines_of_a_blackout_would_not_keep_the_first_ones_port_shut_for_two_seconds() {
+        let (first, held, contact) = (Instant::now(), Editions::default(), Some(MachineId::first(NodeId(0))));
+        let mut gate = Gate::new(first, 0);
+        for started in [1, 2].map(|place| first + place * START_LIMIT * 2 / 3) {
+            gate.review(started, &held, false);
+            gate.hear(started, &held, contact, &Gate::new(started, 0).word(started, &held));
+        }
+        gate.review(first + Duration::from_millis(1990), &held, true);
+        keybraid_bugs::open_bug("S2426", "still shut", || assert!(!gate.is_starting(), "it is still shut"));
+    }
 }

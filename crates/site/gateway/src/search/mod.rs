@@ -15,6 +15,7 @@ mod faults;
 mod judge;
 mod node;
 mod repeats;
+mod shortfalls;
 mod stories;
 mod stranger;
 mod world;

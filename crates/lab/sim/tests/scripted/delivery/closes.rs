@@ -222,5 +222,5 @@ fn a_reply_that_was_closed_on_unread_outlasts_two_quotas_of_newer_ones() {
 #[test]
 fn a_reply_that_timed_out_outlasts_its_masters_limit() {
     let limits = Limits { quota_keys: 40, ..Limits::default() };
-    open_bug("L1200", "the key was lost", || retry_after_newer_keys(limits, 10, true, [39, 3]));
+    open_bug("L2452", "the key was lost", || retry_after_newer_keys(limits, 10, true, [39, 3]));
 }

@@ -352,3 +352,17 @@ fn a_stream_of_revocations_does_not_put_off_an_erasure_whose_source_is_down() {
     }
     assert!(!net.disk_holds(B, keys.keys[0].1.expose()));
 }
+
+#[test]
+fn a_node_that_is_cut_off_would_soon_stop_serving_a_slave_that_the_others_have_revoked() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    net.wait(SECOND);
+    net.begin(Fault::Partition(Partition::of(vec![B])));
+    revoke(&mut net, &[A, R1, R2, R3, R4], [0, 1]);
+    net.wait(600 * SECOND);
+    let is_served = net.collect(&pair, &keys).is_ok();
+    keybraid_bugs::open_bug("A2442", "ten minutes later", || {
+        assert!(!is_served, "he got a key ten minutes later")
+    });
+}

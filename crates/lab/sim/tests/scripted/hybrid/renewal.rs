@@ -154,3 +154,23 @@ fn so_do_runs_of_a_few_seconds() {
         assert!(first_mask(&mut net) > 0, "the mask was never renewed after {stop:?}");
     }
 }
+
+#[test]
+fn a_retry_would_get_a_key_that_had_outlived_two_masks_when_its_node_lost_its_disk() {
+    let is_served = |renewals: Epoch| {
+        let (mut net, call) = (Net::warm(), Pair::a_to_b().with(|it| it.retry = Some([1; 16])));
+        hurry(&mut net);
+        let (keys, first) = (net.ask(&call).unwrap(), first_mask(&mut net));
+        net.within(60 * SECOND, |net| first_mask(net) >= first + renewals);
+        crate::moves::relocate(&mut net, &mut Default::default(), &call.request.slave, B, R1);
+        let call = call.with(|it| it.slave_node = R1);
+        net.restart(&[A], DiskFate::Empty);
+        (0..30).any(|_| {
+            net.wait(SECOND);
+            crate::recovery::estates::is_retried(&mut net, &call, &keys)
+        })
+    };
+    assert!(is_served(0));
+    let is_served = is_served(3);
+    keybraid_bugs::open_bug("S2423", "refused for 30 s", || assert!(is_served, "it was refused for 30 s"));
+}

@@ -303,3 +303,26 @@ fn a_key_is_marked_if_its_pads_come_back_over_one_path() {
     net.restart(&[A], DiskFate::Empty);
     assert!(!keys.single_path && collect(&mut net, &pair, &keys).unwrap().single_path);
 }
+
+#[test]
+fn a_new_token_would_be_served_soon_after_a_blackout_in_which_a_neighbour_has_died() {
+    let is_served = |stays_down: bool| {
+        let (mut net, pair) = (Net::warm(), within_a());
+        net.rekey_for(2 * SECOND, &pair);
+        if stays_down {
+            net.kill(R3, DiskFate::Kept);
+        }
+        net.restart(&EVERY_NODE, DiskFate::Kept);
+        net.wait(300 * SECOND);
+        net.rekey(&pair);
+        (0..3).any(|_| {
+            net.wait(2 * SECOND);
+            net.ask(&other_call(&pair, 0)).is_ok()
+        })
+    };
+    assert!(is_served(false));
+    let is_served = is_served(true);
+    keybraid_bugs::open_bug("S2453", "five minutes", || {
+        assert!(is_served, "it is refused after five minutes")
+    });
+}

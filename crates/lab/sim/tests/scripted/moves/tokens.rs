@@ -435,6 +435,24 @@ fn so_it_is_if_its_source_had_missed_that_and_its_destination_has_no_owner() {
     assert_eq!([false, true].map(is_marked), [true; 2], "it was served with no mark");
 }
 
+#[test]
+fn a_key_that_took_one_path_would_keep_its_mark_when_both_of_its_nodes_have_bad_disks() {
+    let is_marked = |terms_narrow: bool| {
+        let (mut net, _, pair, first, early) = move_to_a_spur();
+        retry_over_one_path(&mut net, &pair, &first);
+        net.restart(&[A], DiskFate::Empty);
+        restart_destination(&mut net, early);
+        let pair = pair.with(|it| it.refuse_single_path = terms_narrow);
+        let is_marked = net.collect_within(10 * SECOND, &pair, &first).single_path;
+        // The checker takes a pair's terms to be fixed.
+        std::mem::forget(net);
+        is_marked
+    };
+    assert!(is_marked(false));
+    let is_marked = is_marked(true);
+    open_bug("K2407", "no mark", || assert!(is_marked, "it was served with no mark"));
+}
+
 /// W2144. Its destination has restarted before it heard whose the key is.
 #[test]
 fn a_pair_that_has_always_refused_one_path_gets_no_mark_after_a_move() {

@@ -1,0 +1,31 @@
+"""In a large directory a revocation holds within a second, from a batch file too."""
+
+import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from bugs.rig import Faults, bug, bundle, ring, scratch, wait_for
+
+
+@bug("A2408", "by-timing", "waits for a whole edition", seconds=20)
+def behind_a_whole_edition(control: bool) -> Faults:
+    """In the control the revocation is a command of its own."""
+    changes = scratch() / "changes.txt"
+    changes.write_text("revoke alice\n")
+    with bundle(ring(a=["alice"], b=["bob"], c=[])) as net, ThreadPoolExecutor() as commands:
+        with (net.dir / "applications.jsonl").open("a") as file:
+            file.writelines(json.dumps({"name": f"app{number}", "node": "a"}) + "\n" for number in range(10_000))
+        net.must("--offline", "sync")
+        net.install_all()
+        alice = net.caller("alice", "a")
+        wait_for("service", lambda: alice.call("bob", "status").status == 200)
+        # A machine that hangs makes the edition as slow as a million applications do.
+        net.signal(signal.SIGSTOP, "c")
+        commands.submit(net.admin, "drain", "b")
+        time.sleep(1)
+        commands.submit(net.admin, *(["revoke", "alice"] if control else ["batch", changes]))
+        time.sleep(4)
+        if alice.call("bob", "status").status == 200:
+            yield "the revocation waits for a whole edition"
+        net.signal(signal.SIGCONT, "c")

@@ -1,0 +1,47 @@
+//! Where a gateway still falls short for a peer that does nothing wrong.
+
+use keybraid_bugs::open_bug;
+use tokio::time::sleep;
+
+use super::applications::dec_keys;
+use super::repeats::has_no_standby;
+use super::stranger::{new_key, pair, send};
+use super::world::{World, ms};
+use super::{SETTLING, where_first};
+use crate::messages::Status::Relayed;
+
+#[test]
+fn a_key_that_comes_to_both_machines_at_once_would_leave_under_one_token() {
+    let has_standbys =
+        |world: &World| ["gate", "city"].iter().all(|node| world.network(0).machines(node, "").len() == 2);
+    where_first(has_standbys, async |world| {
+        sleep(SETTLING).await;
+        let (pair, mut twice) = (pair("alice"), 0);
+        for number in 1..=100 {
+            let keys = [new_key(number)];
+            tokio::join!(send(world, 0, &pair, &keys), send(world, 1, &pair, &keys));
+            let mut marks = Vec::new();
+            for token in 0..8 {
+                sleep(ms(500)).await;
+                marks.extend(dec_keys(world, 0, &pair, &[keys[0].0], Some(token)).await.map(|it| it.1));
+            }
+            assert!(marks.iter().skip(1).all(|is_marked| *is_marked), "a repeat has no mark");
+            twice += usize::from(marks.len() > 1);
+        }
+        open_bug("K2404", "two tokens", || assert!(twice == 0, "{twice} keys left under two tokens"));
+    });
+}
+
+#[test]
+fn a_peers_key_would_be_taken_while_most_keepers_of_the_register_are_down() {
+    where_first(has_no_standby, async |world| {
+        let is_taken = async |number| {
+            sleep(SETTLING).await;
+            send(world, 0, &pair("alice"), &[new_key(number)]).await.is_some_and(|it| it[0].1 == Relayed)
+        };
+        assert!(is_taken(1).await);
+        ["north", "south"].iter().for_each(|name| world.kill(0, name));
+        let is_taken = is_taken(2).await;
+        open_bug("S2454", "is refused", || assert!(is_taken, "the key is refused"));
+    });
+}

@@ -1,0 +1,11 @@
+# K2404: a peer's key that comes to both of a gateway's machines at once can be collected under two tokens
+
+**Known issue.** Both go to the same slave, and the second is marked as a possible repeat. `docs/api.md` says that only a call with the first token gets the key.
+
+**Found by** a model checking a record of clients, in [the last check of 0.5.0](../reviews/last-check-0.5.0.md). One of 30 such keys came twice.
+
+**Cause.** Each machine takes the key in under a pad of its own, and a token closes only its pad. `Chapter::merge` (`crates/site/gateway/src/book/changes.rs`) takes the other machine's claim, but keeps its own pad.
+
+**A fix to try.** Adopt the claimed pad. Only a brief race is then left, whose repeat is marked.
+
+**Test.** `a_key_that_comes_to_both_machines_at_once_would_leave_under_one_token`, in `crates/site/gateway/src/search/shortfalls.rs`.
