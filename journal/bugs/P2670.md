@@ -31,7 +31,7 @@ Critical pairs and those with a guarantee get no pause. Calls that a slow disk o
 
 Each is a drill of 6,000 pairs, or 1,000 in a closed loop, with the nodes on two cores. Runs alternated, but the host's speed drifted twofold. The third row shows that noise, since nothing changed for those callers. So only the first two rows show a difference.
 
-With `drill --retry` at 30,000, our clients got 11,764 keys a second, and callers that ignore the hint 1,872, in one run each.
+With `drill --retry` at 30,000, our clients got 11,764 keys a second, and callers that ignore the hint 1,872, in one run each. What is left is [P2428](P2428.md).
 
 **Cost.** A pair can be refused for up to 1.5 s after an overload has ended. Beside many callers that ignore the hint, our clients get less than their share, since the pause then stays at its longest.
 

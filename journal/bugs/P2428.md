@@ -1,0 +1,37 @@
+# P2428: far past capacity, refusals take the machine from callers that ignore its hints
+
+**Known issue.** At twice its capacity, a site serves a tenth to a half of that capacity to callers that ignore `Keybraid-Pause-Ms`, and at five times next to nothing but critical pairs. With standbys, our own clients can fare as badly, and critical calls can be refused.
+
+**Found by** `bench overload`. A model that studied overload traced it.
+
+**Cause.** A refusal takes about 32 µs, of which the kernel and TLS take 16, and a rekey about 156. So what is served is `(cores − offered × 32 µs) / (156 − 32 µs)`, whatever rule admits it.
+With standbys, callers ask the other machine after 50 ms, which doubles a peak's first second.
+
+**Fixed in part.** Our clients now pause when asked to ([P2670](P2670.md)).
+
+| Served in time, a second | 0.5.0 | Now |
+|---|---|---|
+| A closed loop | 13,909; 14,612 | 14,711; 14,204 |
+| 30,000 offered by our clients | 3,250; 3,427; 3,879 | 8,977; 9,777; 6,268 |
+| 60,000 offered by our clients | 2,155, with 9.9% of calls late | 7,729, with 1.1% late and 99 critical rekeys missed |
+| 30,000 offered by callers that ignore the hint | 6,640; 4,747; 2,466 | 14,643; 7,300; 1,222 |
+| 20,000 offered by our clients, with standbys | 5,581; 4,666; 6,755 | 5,236; 4,046; 6,531; 5,898 |
+| There, calls over 200 ms | 2.1%; 0.5%; 0.5% | **3.4%; 5.3%; 2.5%; 4.3%** |
+
+The nodes had two cores, on a host whose speed drifted twofold. The fourth row is that noise. On one core, at five times capacity or more, callers that ignore the hint were served 2% and 3% of it.
+
+**A lead on the last row.** Clients now make conditional tries at the other machine ([P2433](P2433.md)), which no budget limits, and a starved standby can take its partner for silent. The median share of late calls was 3.6% in 14 runs with those tries, and 0.4% in 12 without. The ranges overlap.
+
+**Tried.**
+
+| Attempt | Result |
+|---|---|
+| No conditional try for 2 s after `overloaded` | 3.8% and 3.2% late. The harm is done before the first refusal. |
+| Also putting `overloaded` to the other machine only once it has lasted 1 s | 5.4% and 4.9% |
+| Also a pause that rises a third as fast | 0.6% and 5.9% |
+| [A bound on the calls in progress](../unfinished/P2428-bound-calls-in-progress.patch), in place of a share refused at random | In the study, no more was served, and it refused calls below capacity. Not mended. |
+| [Refusing a repeated request before it is parsed](../unfinished/P2428-refuse-before-parsing.patch), which builds on that bound | In the study, 9% more was served. |
+
+Both patches are for release 0.5.0. Refusals that cost only their 16 µs would allow about 63% at twice capacity, by the sum above.
+
+**Test.** `refusals_take_the_machine` in `bugs/cases/p2428_far_past_capacity.py`.

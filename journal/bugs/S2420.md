@@ -1,0 +1,11 @@
+# S2420: far past capacity, a site with a standby answers late or not at all
+
+**Known issue.** Far past its capacity, a site with a standby answers many calls after 200 ms, where it should refuse them at once, and some can hang.
+
+**Found by** a model that ran Tidewater at 12 and 16 times its load, where 64 calls hung, mostly at one starved site. That run has not been repeated.
+
+**How it shows now.** Two sites with standbys share one core, and callers that ignore every hint ask for 45,000 rekeys a second. In two runs 35% and 91% of calls took over 200 ms, and the longest 0.75 s. At about twice capacity on two cores, with our clients, 2.5% to 5.3% did, and none took a second.
+
+**Cause.** Refusals alone need more CPU than there is, and callers that meet 50 ms of silence ask the other machine too. [P2428](P2428.md) has the sum, and what was tried.
+
+**Test.** `with_standbys_calls_go_unanswered` in `bugs/cases/p2428_far_past_capacity.py`. It shows the late calls, and not the hung ones, which [S11](S11.md)'s does.
