@@ -6,7 +6,7 @@ from bugs.case import Faults, all_cases, bug
 from bugs.known_issues import marks
 
 
-@bug("T780", "open", "P2201 passes", seconds=5)
+@bug("T780", "open", "passes whether or not it shows", seconds=5)
 def every_open_bug_must_show() -> Faults:
     cases = all_cases()
     marked = marks(cases)

@@ -1,6 +1,6 @@
-# T780: one known issue has only a test that passes whether or not the bug shows
+# T780: some known issues have only tests that pass whether or not the bug shows
 
-**Known issue.** [P2201](P2201.md) shows only by timing, on real processes.
+**Known issue.** Some open bugs show only by timing, on real processes. `python3 -m bugs run T780` names them.
 
 **Found by** a model reading the journal against the code.
 
@@ -9,7 +9,7 @@
 [S11](S11.md)'s needless takeover had to show in virtual time, and is fixed.
 [P4](P4.md) and [P410](P410.md) must show on real processes, since the simulator has neither the line nor the bound on large calls. Each has a control that holds.
 
-[W1561](W1561.md) and [W1721](W1721.md) are fixed, each with a test that does not depend on timing.
+[W1561](W1561.md), [W1721](W1721.md) and [P2201](P2201.md) are fixed, each with a test that does not depend on timing.
 
 **Test.** `bugs/cases/t780_tests_that_cannot_fail.py` names each open bug that only such tests mark.
 
