@@ -21,4 +21,6 @@
 
 **Fix.** `TokenPage::read` takes `Heirloom` records too, and a page has them under `Deed` names, which release 0.5.0 reads. It costs nothing.
 
+A recovery node took only `Deed` records from a lost site's recorder in the same way, which is mended with [L3023](L3023.md).
+
 **Test.** `a_stopped_homes_recorder_gives_the_tokens_that_came_from_a_retired_one` in `crates/lab/sim/tests/scripted/moves/tokens.rs`.

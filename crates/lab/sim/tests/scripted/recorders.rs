@@ -491,3 +491,23 @@ fn overlapping_calls_with_tokens_get_rising_ids_across_a_change_of_recorder() {
         assert!(runs_out_of_order() > 0, "the test stages nothing");
     }
 }
+
+/// W2400. A run that has ended will never catch up, so a site with a standby does not wait to see whether it does.
+#[test]
+fn a_token_outlives_both_disks_just_after_their_recorder_has_stopped_or_restarted() {
+    for restarts in [true, false] {
+        let (mut net, call) = (Net::warm(), |token| Pair::a_to_b().with(|it| it.retry = Some([token; 16])));
+        net.world().add_standby(A);
+        net.wait(5 * SECOND);
+        net.ask(&call(1)).unwrap();
+        net.wait(3 * SECOND);
+        match net.recorder(A).unwrap() {
+            recorder if restarts => net.restart(&[recorder], DiskFate::Kept),
+            recorder => _ = net.kill(recorder, DiskFate::Kept),
+        }
+        net.wait(SECOND / 4);
+        let keys = net.ask(&call(2)).unwrap();
+        net.restart(&[A], DiskFate::Empty);
+        crate::recovery::estates::retry_within(&mut net, 10 * SECOND, &call(2), &keys);
+    }
+}
