@@ -28,6 +28,18 @@ A deletion can be postponed because a successor already bears a stale deed: a ne
 
 Comparisons, deposits, lost keys and the copies for a recorder or a standby had acknowledged windows of their own. Calls can wait for them, so they stay as they were. The tests cover them with a lost disk and a new standby.
 
+## At scale
+
+These are the tests in `backlogs/bystanders.rs` with a larger `BACKLOG_BATCHES`, once each, in virtual time on lines of 10 Mbit/s. No bystander missed a rekey, and no role changed. Times are upper bounds, since the tests look seldom.
+
+| Case | Keys | Erased within |
+|---|---|---|
+| Revocation, between sites | 1,000,064 | 78 s |
+| Revocation, within a site | 307,200 | 120 s |
+| Expiry, with and without a recovery node | 307,200 | 265 s |
+| A move, and the slave's reading on | 256,000 | 100 s |
+| A lost disk at either end, for 20 s, and a new standby | 1,000,064 | |
+
 ## What is left
 
 - Many sources may name strays to one home at once. Each has one part in flight, so a hundred of them queue 400 kB on its line.

@@ -6,14 +6,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::env::STEP_SPACING;
 use crate::wire::StockId;
-use crate::{Micros, SECOND};
+use crate::{MILLISECOND, Micros, SECOND};
 
 /// A list is sent in parts of about this size, which takes 3 ms at 10 Mbit/s.
 pub(crate) const PART_BYTES: usize = 4 << 10;
 /// Less than this is not worth an acknowledgement.
 pub(crate) const LEAST_PART_BYTES: usize = 1 << 10;
+/// The least time from one step to the next.
+pub(crate) const STEP_SPACING: Micros = 2 * MILLISECOND;
 /// The low rate, 2 Mbit/s.
 const TIME_PER_BYTE: Micros = 4;
 /// A peer whose part is overdue by this much is **silent**. It holds up no chore, and is sent no further list.
@@ -95,7 +96,6 @@ impl Chores {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MILLISECOND;
 
     /// Over ten seconds, the share of the line that parts take, and the longest that anything would queue behind them.
     fn run(mbit_s: u64, round_trip: Micros) -> (f64, Micros) {

@@ -2,7 +2,8 @@
 
 use super::Stocks;
 use super::ledger::ForHome;
-use crate::env::{Env, STEP_SPACING};
+use crate::chores::STEP_SPACING;
+use crate::env::Env;
 use crate::wire::{ForwardingMessage, StockId};
 
 impl Stocks {
