@@ -94,15 +94,8 @@ impl Waiting {
         }
     }
 
-    /// None overtakes another change that names its application.
     fn send_ahead(&self, changes: &mut Changes, is_due: impl Fn(&Asked) -> bool) {
-        let (mut named, mut due) = (HashSet::new(), Vec::new());
-        for asked in &mut changes.asked {
-            let is_first = asked.names.iter().filter(|name| !named.insert(normal_name(name))).count() == 0;
-            if is_first && asked.is_urgent && !asked.has_gone_ahead && is_due(asked) {
-                due.push(asked);
-            }
-        }
+        let due = next_to_go_ahead(&mut changes.asked, is_due);
         let names = Vec::from_iter(due.iter().flat_map(|asked| asked.names.clone()));
         // It is tried again, since another command may be half way through its files.
         let failed = |cause: &_| tracing::debug!("cannot send a revocation ahead: {cause:#}");
@@ -126,6 +119,41 @@ impl Waiting {
     }
 }
 
+/// None overtakes another change that names its application. Each edition costs every machine some milliseconds, so all
+/// that may go ahead go with the first that is due.
+fn next_to_go_ahead(changes: &mut VecDeque<Asked>, is_due: impl Fn(&Asked) -> bool) -> Vec<&mut Asked> {
+    let (mut named, mut ready) = (HashSet::new(), Vec::new());
+    for asked in changes {
+        let is_first = asked.names.iter().filter(|name| !named.insert(normal_name(name))).count() == 0;
+        if is_first && asked.is_urgent && !asked.has_gone_ahead {
+            ready.push(asked);
+        }
+    }
+    if ready.iter().any(|asked| is_due(asked)) { ready } else { Vec::new() }
+}
+
 fn gone_ahead(changes: impl IntoIterator<Item = Asked>) -> BTreeSet<String> {
     changes.into_iter().filter(|it| it.has_gone_ahead).flat_map(|it| it.names).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// P2437.
+    #[test]
+    fn a_stream_of_revocations_goes_ahead_in_few_editions_and_none_waits_longer_for_that() {
+        let (start, mut changes, mut editions) = (Instant::now(), VecDeque::new(), 0);
+        for look in 0..100 {
+            let now = start + look * LOOK_EVERY;
+            let is_due = |asked: &Asked| now >= asked.at + LONGEST_WAIT;
+            let names = vec![format!("app{look}")];
+            changes.push_back(Asked { at: now, names, is_urgent: true, has_gone_ahead: false });
+            let going = next_to_go_ahead(&mut changes, is_due);
+            editions += u32::from(!going.is_empty());
+            going.into_iter().for_each(|asked| asked.has_gone_ahead = true);
+            assert!(changes.iter().all(|asked| asked.has_gone_ahead || !is_due(asked)));
+        }
+        assert_eq!(editions, 20);
+    }
 }
