@@ -113,7 +113,6 @@ impl Loaded {
             list.iter().filter_map(|name| id_of(name).ok().filter(|it| *it != id)).collect()
         };
         let former_witnesses = settings.former_witnesses.iter().map(others).collect();
-        let machines = Machines { side, paired: Arc::new(paired), gone: Arc::new(gone), former_witnesses };
         let mut witnesses = settings.witnesses.iter().map(id_of).collect::<Result<Vec<_>>>()?;
         let distinct = BTreeSet::from_iter(witnesses.iter().chain([&id])).len() == witnesses.len() + 1;
         ensure!(distinct, "{}: witnesses must be other nodes, each named once", settings_path.display());
@@ -129,6 +128,10 @@ impl Loaded {
                     id,
                 )
             })?;
+        let is_near = |node| node == id || topology.neighbours(id).iter().any(|it| it.0 == node);
+        let (paired, gone, keeps_a_register) =
+            (Arc::new(paired), Arc::new(gone), directory.gateways().any(is_near));
+        let machines = Machines { side, paired, gone, former_witnesses, keeps_a_register };
         let records = Path::new(SharedFile::Records.name());
         let may_be_denied = |name: &str| {
             directory.find(name).is_none_or(|it| it.node == id)

@@ -150,7 +150,7 @@ impl World {
         let paired = if self.hosts[host].has_old_map { Arc::default() } else { self.paired.clone() };
         let MachineId { node, side } = self.hosts[host].machine;
         let former_witnesses = self.former_witnesses.get(&node).cloned().unwrap_or_default();
-        Machines { side, paired, gone: self.gone.clone(), former_witnesses }
+        Machines { side, paired, gone: self.gone.clone(), former_witnesses, keeps_a_register: false }
     }
 
     fn rearrange(&mut self) {

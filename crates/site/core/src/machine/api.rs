@@ -26,6 +26,8 @@ pub struct Machines {
     pub gone: Arc<BTreeSet<NodeId>>,
     /// The lists of witnesses that this node has had. A disk with no view asks them for the last.
     pub former_witnesses: Vec<Vec<NodeId>>,
+    /// The node may keep a gateway's register, whose writes wait for a partner for as long as that has a session.
+    pub keeps_a_register: bool,
 }
 
 #[derive(Debug)]

@@ -5,6 +5,8 @@
 //! A healthy machine
 //! allows nothing, and still replaces a partner that is starved, or whose line loses packets.
 
+use std::ops::RangeInclusive;
+
 use crate::{MILLISECOND, Micros, SECOND};
 
 const MS: f64 = MILLISECOND as f64;
@@ -28,6 +30,14 @@ const READ_WITHIN: Micros = 8 * MILLISECOND;
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
 /// The quickest message is sought in the last one or two of these, since clocks drift, and may stop in a pause.
 const WINDOW: Micros = SECOND;
+/// A partner whose message was this overdue was nearly or needlessly given up on, and a margin would prevent that.
+const FALSE_ALARM: RangeInclusive<Micros> = 40 * MILLISECOND..=75 * MILLISECOND;
+/// Lines and hosts that have stalled like that do so again. So the partner gets this margin, for that long.
+const MARGIN: Micros = 25 * MILLISECOND;
+const MARGIN_LASTS: Micros = 30 * SECOND;
+/// But noticeable silences that come closer together than that are lost packets, and a lossy partner is best left soon.
+const NOTICEABLE: Micros = 25 * MILLISECOND;
+const STALLS_APART: Micros = SECOND / 2;
 
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -37,6 +47,8 @@ pub(super) struct Lateness {
     last_episode_ended: Micros,
     rested_until: Micros,
     checks_until: Micros,
+    margin_until: Micros,
+    silence_ended: Micros,
 }
 
 impl Lateness {
@@ -59,6 +71,25 @@ impl Lateness {
             self.note(now, late);
         }
         was_held_up
+    }
+
+    /// The partner has spoken, this long after it should have.
+    pub fn on_silence_ended(&mut self, now: Micros, overdue: Micros) {
+        // All that was held up together is one silence.
+        if overdue < NOTICEABLE || now < self.silence_ended + overdue {
+            return;
+        }
+        if now < self.silence_ended + overdue + STALLS_APART {
+            self.margin_until = 0;
+        } else if FALSE_ALARM.contains(&overdue) {
+            self.margin_until = now + MARGIN_LASTS;
+        }
+        self.silence_ended = now;
+    }
+
+    /// What to add to a wait for the partner, whatever this machine's own lateness.
+    pub fn margin(&self, now: Micros) -> Micros {
+        if (self.silence_ended + STALLS_APART..self.margin_until).contains(&now) { MARGIN } else { 0 }
     }
 
     pub fn next_check(&self, now: Micros) -> Micros {

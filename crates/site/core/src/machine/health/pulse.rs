@@ -38,6 +38,7 @@ impl Pulse {
 
     /// Call on every poll while the partner owes a message, which would be too late at `due` if both ran on time.
     pub fn judge(&mut self, port: &mut Port, due: Micros) -> Silence {
+        let due = due + port.lateness.margin(port.time());
         if !port.has_waited_until(due.saturating_sub(ANSWER_WITHIN)) {
             return Silence::Usual;
         }

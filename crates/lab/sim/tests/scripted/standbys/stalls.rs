@@ -1,0 +1,177 @@
+//! Machines and lines that stall for about as long as it takes to give up on a partner.
+
+use keybraid_bugs::{open_bug, timing_bug};
+use keybraid_model::{Conditions, Place, Target};
+
+use super::*;
+
+const MS: Micros = MILLISECOND;
+
+fn lay(net: &mut Net, place: Place, round_trip_ms: f64) -> FaultId {
+    net.begin(Fault::Line(Conditions { round_trip_ms, ..Conditions::default() }.at(place)))
+}
+
+/// Calls the active machine at this spacing, and awaits no answer.
+fn call_for(net: &mut Net, time: Micros, every: Micros, pair: &Pair) {
+    for _ in 0..time / every {
+        let active = net.world().resolve(A, Which::Active);
+        net.world().call_machine(active, Request::Issue(pair.request.clone()), Delivery::Whole);
+        net.wait(every);
+    }
+}
+
+fn is_served_within(net: &mut Net, time: Micros, pair: &Pair) -> bool {
+    let until = net.now() + time;
+    while net.now() < until {
+        if net.try_ask(pair).is_some_and(|reply| reply.is_ok()) {
+            return true;
+        }
+        net.wait(10 * MS);
+    }
+    false
+}
+
+/// Covered, with 12,800 keys in its ledger, so that a copy takes many round trips of 2 ms.
+fn with_backlog() -> (Net, Pair) {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 2000.0))));
+    net.world().add_standby(A);
+    lay(&mut net, Place::Everywhere, 2.0);
+    net.wait(5 * SECOND);
+    for number in 1..=100 {
+        net.ask(&Pair::new(number, A, B).with(|it| it.count = 128)).unwrap();
+        net.wait(50 * MS);
+    }
+    net.rekey_for(2 * SECOND, &Pair::a_to_b());
+    assert!(net.status(A).machine.covered);
+    (net, Pair::a_to_b())
+}
+
+/// Whether the site serves on if its active machine dies this long after its standby began to stall.
+fn survives_a_kill(stall: Micros, kill_after: Micros) -> bool {
+    let (mut net, pair) = with_backlog();
+    let (before, now) = (net.ask(&pair).unwrap(), net.now());
+    net.world().plan(now + 1, stall, Fault::Pause(A).at(Which::Standby));
+    call_for(&mut net, kill_after, 5 * MS, &pair);
+    net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+    net.wait(20 * MS);
+    let survives = is_served_within(&mut net, 3 * SECOND, &pair);
+    net.collect(&pair, &before).unwrap();
+    survives
+}
+
+/// S2417.
+#[test]
+fn a_standby_that_has_stalled_for_under_a_second_needs_no_copy_to_take_over() {
+    for stall in [100, 300, 900].map(|ms| ms * MS) {
+        assert!(survives_a_kill(stall, stall + 20 * MS), "after a stall of {stall} us");
+    }
+}
+
+#[test]
+fn it_would_take_over_from_a_machine_that_died_meanwhile() {
+    open_bug("S2417", "the site has stopped", || {
+        assert!(survives_a_kill(100 * MS, 90 * MS), "the site has stopped");
+    });
+}
+
+#[test]
+fn a_cut_that_reaches_the_partner_first_would_not_stop_the_site() {
+    let (mut net, pair) = covered();
+    let active = net.world().resolve(A, Which::Active);
+    net.begin(Fault::Cut(A, Cut::Partner));
+    call_for(&mut net, 150 * MS, 5 * MS, &pair);
+    net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Active));
+    net.wait(3 * SECOND);
+    let role = machine(&mut net, active.partner()).role;
+    open_bug("S2418", "the site has stopped", || assert_eq!(role, Role::Active, "the site has stopped"));
+}
+
+/// P2430.
+#[test]
+fn a_busy_machine_that_runs_late_is_replaced_as_soon_as_any() {
+    let (mut net, pair) = with_backlog();
+    let active = net.world().resolve(A, Which::Active);
+    for _ in 0..50 {
+        let now = net.now();
+        net.world().plan(now + 1, 12 * MS, Fault::Pause(A).at(Which::Active));
+        call_for(&mut net, 30 * MS, 2 * MS, &pair);
+    }
+    let began = net.now();
+    net.begin(Fault::Pause(A).at(Which::Active));
+    while machine(&mut net, active.partner()).role == Role::Standby {
+        net.wait(MS);
+    }
+    assert!(net.now() < began + 75 * MS, "it took {} us", net.now() - began);
+}
+
+/// All that is sent over these lines in the next 60 ms arrives at the end of that. Returns whether the site stayed covered.
+fn hold(net: &mut Net, place: &Place, pair: &Pair) -> bool {
+    let mut is_covered = true;
+    for ms in 0..150_u32 {
+        let line = (ms < 60).then(|| lay(net, place.clone(), f64::from(2 * (60 - ms))));
+        if ms % 25 == 0 {
+            call_for(net, MS, MS, pair);
+        } else {
+            net.wait(MS);
+        }
+        line.into_iter().for_each(|line| net.end(line));
+        is_covered &= net.status(A).machine.covered;
+    }
+    is_covered
+}
+
+/// Of 40 such holds, 3 s apart, those that cost the site its cover or changed its roles.
+fn costly_holds(place: Place) -> Vec<Micros> {
+    let (mut net, pair) = covered();
+    let is_costly = |round: &Micros| {
+        net.rekey_for(3 * SECOND, &pair);
+        net.wait(round * 7 * MS % (20 * MS));
+        let active = net.world().resolve(A, Which::Active);
+        !hold(&mut net, &place, &pair) || net.world().resolve(A, Which::Active) != active
+    };
+    (0..40).filter(is_costly).collect()
+}
+
+fn places() -> [Place; 2] {
+    [Place::Interface(A, Target::Active), Place::Interface(A, Target::Standby)]
+}
+
+/// S2416.
+#[test]
+fn lines_that_have_held_messages_for_60_ms_cost_no_cover_when_they_do_so_again() {
+    let costly = places().map(costly_holds);
+    assert!(costly.iter().flatten().all(|round| *round == 0), "{costly:?}");
+}
+
+#[test]
+fn nor_would_the_first_time() {
+    let costly = places().map(costly_holds);
+    open_bug("S2416", "it lost its cover", || assert!(costly.iter().all(Vec::is_empty), "it lost its cover"));
+}
+
+/// How many of the calls that come 100 times a second for this long get no key.
+fn misses_in(net: &mut Net, time: Micros, pair: &Pair) -> usize {
+    let calls = Vec::from_iter((0..time / (10 * MS)).map(|_| {
+        net.wait(10 * MS);
+        net.begin_asking(pair)
+    }));
+    net.wait(DEADLINE);
+    calls.iter().filter(|call| !matches!(net.answers.get(call), Some(Some(Ok(_))))).count()
+}
+
+/// The audit's two cases, on a small network.
+#[test]
+fn a_long_pause_and_two_empty_disks_would_cost_nothing_once_they_are_over() {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 26.0))));
+    let pair = Pair::a_to_b();
+    net.wait(10 * SECOND);
+    assert_eq!(misses_in(&mut net, 5 * SECOND, &pair), 0);
+    let pause = net.begin(Fault::Pause(B));
+    misses_in(&mut net, 12 * SECOND, &pair);
+    net.end(pause);
+    let after_pause = misses_in(&mut net, 5 * SECOND, &pair);
+    net.restart(&[R1, R2], DiskFate::Empty);
+    misses_in(&mut net, 10 * SECOND, &pair);
+    let misses = [after_pause, misses_in(&mut net, 10 * SECOND, &pair)];
+    timing_bug("P2434", "calls were refused", || assert_eq!(misses, [0, 0], "calls were refused"));
+}
