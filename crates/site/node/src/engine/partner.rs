@@ -7,11 +7,11 @@ use keybraid_core::Role;
 use keybraid_etsi::hints::{DIAL_PARTNER_WITHIN_MS, PASSED_ON};
 
 /// Two machines that have calls to serve speak more often than this.
-const SPEAKS_EVERY: Duration = Duration::from_millis(25);
+const SPEAKS_EVERY: Duration = Duration::from_millis(35);
 /// By then, callers have dialled a machine that is back without being told to.
 const RETURN_IS_NEWS_FOR: Duration = Duration::from_secs(6);
-/// A handshake takes most of this, on one core.
-const MS_PER_HANDSHAKE: usize = 1;
+/// At this pace, handshakes leave a standby with one core the time to confirm replies.
+const MS_PER_HANDSHAKE: usize = 3;
 
 #[derive(Default)]
 pub struct Partner(Mutex<Known>);
@@ -20,6 +20,7 @@ pub struct Partner(Mutex<Known>);
 struct Known {
     own_role: Role,
     heard_at: Option<Instant>,
+    is_heard: bool,
     connected_at: Option<Instant>,
 }
 
@@ -28,8 +29,11 @@ impl Partner {
         self.known().own_role = role;
     }
 
-    pub(super) fn on_heard(&self, now: Instant) {
-        self.known().heard_at = Some(now);
+    /// The engine has read what had come. Only that shows a silence, since a starved machine reads late.
+    pub(super) fn on_read(&self, now: Instant, has_spoken: bool) {
+        let mut known = self.known();
+        known.heard_at = has_spoken.then_some(now).or(known.heard_at);
+        known.is_heard = known.heard_at.is_some_and(|at| now < at + SPEAKS_EVERY);
     }
 
     pub(super) fn on_connected(&self, now: Instant) {
@@ -37,8 +41,8 @@ impl Partner {
     }
 
     /// If it is not, a call that it is slow to answer is only waiting its turn.
-    pub fn is_silent(&self, now: Instant) -> bool {
-        self.known().heard_at.is_none_or(|at| now >= at + SPEAKS_EVERY)
+    pub fn is_silent(&self) -> bool {
+        !self.known().is_heard
     }
 
     /// The header to add to a reply, if any.
@@ -65,10 +69,12 @@ mod tests {
     #[test]
     fn a_partner_is_silent_once_its_next_word_is_overdue() {
         let (partner, now) = (Partner::default(), Instant::now());
-        assert!(partner.is_silent(now));
-        partner.on_heard(now);
-        assert!(!partner.is_silent(now + SPEAKS_EVERY / 2));
-        assert!(partner.is_silent(now + SPEAKS_EVERY));
+        assert!(partner.is_silent());
+        partner.on_read(now, true);
+        partner.on_read(now + SPEAKS_EVERY / 2, false);
+        assert!(!partner.is_silent());
+        partner.on_read(now + SPEAKS_EVERY, false);
+        assert!(partner.is_silent());
     }
 
     #[test]
@@ -76,7 +82,7 @@ mod tests {
         let (partner, now) = (Partner::default(), Instant::now());
         assert_eq!(partner.hint(now, || 2000), None);
         partner.on_connected(now);
-        assert_eq!(partner.hint(now, || 2000), Some((DIAL_PARTNER_WITHIN_MS, 2000)));
+        assert_eq!(partner.hint(now, || 2000), Some((DIAL_PARTNER_WITHIN_MS, 6000)));
         assert_eq!(partner.hint(now + RETURN_IS_NEWS_FOR, || 2000), None);
         partner.on_own_role(Role::Standby);
         assert_eq!(partner.hint(now, || 2000), Some((PASSED_ON, 1)));
