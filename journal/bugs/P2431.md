@@ -1,6 +1,6 @@
 # P2431: an heir needs about 12 round trips for its first key of a near stock
 
-**Known issue.** No fix has landed.
+**Known issue.** Over lines of 10 ms, the first rekey after a takeover takes 196 to 267 ms. A prototype mends that, but missed more at high load, for an unknown reason.
 
 **Found by** a model testing failover.
 
@@ -12,7 +12,7 @@
 
 **Cause, traced.** After 70 ms of silence, the round trips are: two for the vote, two for the session, five for pad and a shipment, one for the bind, and two for the reply. `Source::review_pledge` leaves ready keys to an heir only for far stocks.
 
-**Fix.** Set 150 ms of demand aside for the standby, in its memory, and have the heir renumber those keys (`6-dowry.patch`). That took 151 to 157 ms in 8 of 8 pauses. With all the patches, one pause of four still took 264 ms, which is not traced. Pledging near stocks took 150 to 161 ms, but holds each commit for the standby.
+**Fix to try.** Set 150 ms of demand aside for the standby, in its memory, and have the heir renumber those keys ([the prototype](../unfinished/heir-with-bound-keys.patch)). That took 151 to 157 ms in 8 of 8 pauses. With all the patches, one pause of four still took 264 ms, which is not traced. Pledging near stocks took 150 to 161 ms, but holds each commit for the standby.
 
 Also, by reading: a stock that was once far keeps its pledge record after it turns near, so its commits stay held.
 

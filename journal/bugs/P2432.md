@@ -1,6 +1,6 @@
 # P2432: a paused hub's long refusals could not be staged
 
-**Known issue.** No fix has landed.
+**Known issue.** A paused hub's calls were once refused long after its takeover. That has not been seen again.
 
 **Found by** a model testing failover.
 
@@ -12,6 +12,6 @@
 
 **Cause.** Unknown. It was seen at `89a8fba2`, before waiting calls shared a bind. One guess is P2430's loop: the heir's chores build a queue, and the line's pressure then falls by only a third each second, so refusals outlast the queue.
 
-**Fix.** None. The script is only a guard, and has never failed. Run the case again on separate machines, and record the reason of each refusal.
+**Fix.** None. The script has missed only a few rekeys, once, on a very busy host. Run the case again on separate machines, and record the reason of each refusal.
 
-**Test.** `bugs/cases/p2432_paused_hub.py`.
+**Test.** `bugs/cases/p2432_paused_hub.py`, by timing. It has a quarter of that load, so that it needs only two cores.

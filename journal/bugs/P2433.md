@@ -1,20 +1,14 @@
-# P2433: clients stay with the standby, and ask an heir too late
-
-**Known issue.** No fix has landed.
+# P2433: clients stayed with the standby, and asked an heir too late
 
 **Found by** a model testing failover.
 
-**Promise.** DSK27, DSK34 and the 200 ms. **Takes** a hand-over, or a pause after a slow answer.
+**How it showed.** Three seconds after a hand-over under load, 772 to 800 of about 800 calls still asked the standby. And a pause one second after a stall of 130 ms missed 14 to 61 rekeys, which took up to 507 ms.
 
-**Steps.**
+**Cause.** Nothing said that a reply had been passed on. And a client that has had a slow answer waits four times as long before it asks the other machine, or 200 ms if it has used up its second tries. At a busy site most clients are so all the time.
 
-1. Hand over under load. Expected: clients turn to the active machine. Got: 3 s later, 772 to 800 of about 800 calls still ask the standby.
-2. Stall the site for 130 ms, and pause its active machine a second later. Expected: no miss. Got: 14 to 61 missed rekeys, which took up to 297 to 507 ms.
+**Fix.** A standby marks its replies, and a client then turns to the other machine. While a client is patient, it tries the other machine at 50 and 100 ms, on condition that its partner is silent. The Rust, Python and Java clients do both.
+The condition is in the path, so release 0.5.0 answers 404 and serves nothing. [The decision](../decisions/stalls-and-silence.md) has the other ways.
 
-**How often.** Each in 3 of 3 runs. The controls held.
+**Cost.** A call that takes over 50 ms can cost the standby two more requests, which it declines before it parses them. At twice a site's capacity, the first form of this may have made more calls late ([P2428](P2428.md)). A standby then took its own late reading for silence, which it no longer does. That case was not measured again.
 
-**Cause, traced.** It is `Site::ask_best` in `crates/site/etsi/src/client/site.rs`. Nothing says that a reply was passed on. And a client that has had a slow answer waits four times as long, or 200 ms if it is in debt. At a busy site most clients are so all the time, which makes this a root of P2430 too. In one trace, a ready heir had received 5 of about 850 stuck calls.
-
-**Fix.** Mark passed-on replies (`7-leave-the-standby.patch`). Send a second try at 50 and 100 ms, on condition that the asked machine's partner is silent (`1-conditional-second-try.patch`). With them both functions held, and the longest rekey took 154 ms. The rules for other clients in `docs/standbys.md` have the same flaw, and the Java client was not looked at.
-
-**Test.** `bugs/cases/p2433_clients_are_slow_to_change_machines.py`.
+**Tests.** `crates/site/etsi/tests/hints.rs`, `crates/client/tests/suite/test_hints.py`, and `each_machine_tells_its_callers_of_the_other` in `crates/keybraid/tests/processes/standbys.rs`.

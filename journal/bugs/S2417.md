@@ -1,6 +1,6 @@
 # S2417: one short stall of the standby, and then a kill, stops the site
 
-**Known issue.** No fix has landed.
+**Known issue.** If the active machine dies while its standby has been stalled for over 48 ms, or within a few round trips after that, the site stops until the dead machine is back or an operator runs `take-over`.
 
 **Found by** a model testing failover.
 
@@ -15,8 +15,16 @@
 - On waking, the standby needs a whole copy, although it lacks a few commits.
 - Until a view names it again, `Waiting::title` gives it no title.
 
-**Fix.** Keep the session through the silence (`4-keep-the-session.patch`). Name the standby as the view's heir, which may take over once it has sealed the recorder (`5-heir.patch`). Stops in the simulator fell to 38 of 80 with the first, and to none with both. `failover-study.md` has the rules and the traps.
+**Fix, in part.** A silent standby that had caught up keeps its session for a second. It wakes to a few commits, and a view names it again at once. With 12,800 keys and lines of 2 ms, it now survives a kill 5 ms after its stall. Before, it survived none in the 100 ms that were tried.
 
-P51's costly copy is the same mistake.
+Three things had relied on the session's end:
 
-**Test.** `bugs/cases/s2417_stall_and_then_a_kill.py`.
+- A machine that is deaf must stop beating until it has won its view, or its partner could not take over.
+- Keys that the standby was handing to slaves must be free for their retries at once. `Fence::on_partner_silent` sees to that.
+- A gateway's register waits for a partner for as long as that has a session. So a gateway and its neighbours still end theirs after 48 ms.
+
+**Cost.** Up to a second of commits queue for a standby that has stalled. A standby that dies in silence and is back within that second waits for the rest of it.
+
+**Fix to try.** Have the first view without the standby still let it take over. [The decision](../decisions/stalls-and-silence.md) says what that needs.
+
+**Tests.** In `crates/lab/sim/tests/scripted/standbys/stalls.rs`, `a_standby_that_has_stalled_for_under_a_second_needs_no_copy_to_take_over` fails without the fix, and `it_would_take_over_from_a_machine_that_died_meanwhile` is expected to fail.

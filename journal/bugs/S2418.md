@@ -1,6 +1,6 @@
 # S2418: a cut that reaches the partner first stops the site, even before the machine dies
 
-**Known issue.** No fix has landed.
+**Known issue.** If the active machine loses its partner, and its other peers over 48 ms later, the site stops until that machine is back or an operator runs `take-over`.
 
 **Found by** a model testing failover.
 
@@ -12,8 +12,6 @@
 
 **Cause, read in the code and borne out by the fix.** The active machine gives up after 48 ms and the standby after 70, so the one that is being cut off wins a view with no standby (`Active::review_partner` and `plan`). `Waiting::title` then has no title for the standby. The roll call cannot help, since all peers still answer at that moment.
 
-**Fix.** Put the decision off. The first view only names the standby as heir, and replies go on under the recorder's confirmation. The heir takes over once the recorder stops hearing the active run. With `4-keep-the-session.patch` and `5-heir.patch` the script held in 2 of 2 runs.
+**Fix to try.** Keeping the standby's session ([S2417](S2417.md)) does not help, since the view without it is won either way. That view must still let it take over, once the recorder stops hearing the active run. A prototype of that held in 2 of 2 runs, but it is a new protocol with no model: see [the decision](../decisions/stalls-and-silence.md).
 
-A cut that takes over a second to spread, or a call that needs a new bind meanwhile, still ends the heir's title.
-
-**Test.** `bugs/cases/s2418_cut_off_and_then_dead.py`.
+**Test.** `a_cut_that_reaches_the_partner_first_would_not_stop_the_site` in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, expected to fail.

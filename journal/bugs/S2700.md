@@ -1,6 +1,6 @@
 # S2700: calls hang for seconds in a takeover by a machine that restarted 3 s before
 
-**Known issue.** No fix has landed.
+**Known issue.** A site with thousands of callers misses rekeys for a second or two if it loses a machine within about 6 s of the other's restart. Callers have not all reconnected by then.
 
 **Found by** a model testing failover.
 
@@ -10,8 +10,12 @@
 
 **How often.** 2 of 2 runs of the release build, and 3 of 3 with the study's patches. With the kills 10 s apart, no call hung in 2 of 2.
 
-**Cause, guessed.** A client dials a lost machine again at a random time within 6 s (`REDIAL_SPARE_WITHIN` in `crates/site/etsi/src/client/site.rs`). So many have no connection to the heir, and all shake hands at once on its one core. It is probably the queue of S2415 and P460.
+**Cause.** A client dials a lost machine again at a random time within 6 s. So many have no connection to the heir, and all shake hands at once on its one core.
 
-**Fix.** Have the active machine's replies say when its partner is back, so that clients dial at a pace that it sets. Do not report a site as covered until most of its callers are connected to both machines.
+**Fix, in part.** For 6 s after its partner's return, a machine's replies give a time within which to dial it: 3 ms for each caller. The Rust, Python and Java clients heed that. So it helps sites with well under 2,000 callers.
 
-**Test.** `bugs/cases/s2700_heir_that_has_just_restarted.py`.
+**What did not work.** At 1 ms for each of 2,000 callers, five runs of six had no call hang, where all five of 0.5.0's had 74 to 846. But as many rekeys were missed, and in two runs the handshakes made thousands of calls late before the second kill. One core of that busy host, beside its other work, seemed to take about 400 a second. So no pace connects 2,000 callers in 3 s.
+
+**Fix to try.** Do not report a site as covered until most of its callers are connected to both machines. That would protect an upgrade, but not two failures.
+
+**Tests.** `callers_dial_a_machine_when_its_partner_says_that_it_is_back`, in `crates/site/etsi/tests/hints.rs`. `a_kill_just_after_the_heirs_restart`, in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, shows the rest by timing.
