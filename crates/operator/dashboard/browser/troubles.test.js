@@ -27,6 +27,8 @@ describe("troubles", { concurrency: 4 }, () => {
         assert.equal(await page.locator("#verdict.bad", { hasText: headline }).count(), 1);
       }
 
+      // A pair that has been refused for 10 s is served one call.
+      keys.push(...(await cluster.insist("alice", "bob/enc_keys")));
       assert.deepEqual(await cluster.keys("alice", "bob/enc_keys"), []);
       // Nor does a page that is opened later miss it.
       const { page: later } = await open(await cluster.dashboard());
