@@ -24,6 +24,6 @@ With four nodes and 4,500,000 keys, all of west's pairs, a critical one too, wer
 
 **A fix to try.** Have the source count its facts' bytes, and answer `quota` to the masters that hold the most, below the recorder's limit. Let a full recorder take deletions and a new session's sweep, and refuse only growth. Raise an alarm, and state the limit.
 
-**Elsewhere.** `MOST_BYTES` in `stock/ledger/reclaiming.rs` is another 2 GiB that honest deposits can reach: about a million keys of 8,192 bits within a site. Not tried.
+**Elsewhere.** `MOST_BYTES` in `stock/ledger/reclaiming.rs` is another 2 GiB that honest deposits can reach: about a million keys of 8,192 bits within a site. By reading, a node that has lost its disk then takes that keeper to have given all, so the rest of those keys are lost unless another has their deeds. It was not run.
 
 **Test.** `a_full_recorder_would_still_take_a_deletion`, in `crates/site/core/src/machine/replication/recorder/recordings.rs`. It shows why the stop lasts. The whole case needs 15 GB.

@@ -261,3 +261,19 @@ fn they_survive_the_relays_being_asked_a_moment_later() {
     assert_eq!(discarded(0), 0);
     assert_eq!(discarded(100 * MILLISECOND), 0, "links lost their reserves");
 }
+
+/// The checker judges the run as it ends.
+#[test]
+fn no_pad_would_be_used_twice_after_a_false_thaw() {
+    let go_on = |discard| {
+        let (mut net, _) = on_reserves();
+        spend_and_restore_all(&mut net);
+        net.begin(Fault::Thaw { discard });
+        for _ in 0..50 {
+            net.wait(100 * MILLISECOND);
+            _ = net.try_rekey(&Pair::a_to_b().with(|request| request.key_bytes = 256));
+        }
+    };
+    go_on(true);
+    keybraid_bugs::open_bug("K2443", "PadReused", || go_on(false));
+}

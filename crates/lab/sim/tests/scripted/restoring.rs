@@ -244,3 +244,21 @@ fn a_moved_slaves_backlog_leaves_little_link_key_idle_and_starves_no_modest_pair
     let idle = [R1, R2].map(|relay| net.pool_bytes(A, relay).min(net.pool_bytes(relay, B)));
     assert!(!waiting.is_empty() && idle.iter().all(|bytes| *bytes < 3 * BYTES_PER_S), "{idle:?}");
 }
+
+#[test]
+fn a_key_would_outlive_the_disks_of_both_of_its_nodes_in_turn() {
+    let denial = |gap| {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        let outage = net.kill(B, DiskFate::Empty);
+        net.wait(SECOND);
+        net.end(outage);
+        net.wait(gap);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(20 * SECOND);
+        net.collect(&pair, &keys).err()
+    };
+    assert_eq!(denial(10 * SECOND), None);
+    let denial = denial(0);
+    keybraid_bugs::open_bug("L2444", "Some(NotFound)", || assert_eq!(denial, None));
+}

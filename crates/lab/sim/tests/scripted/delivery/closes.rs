@@ -224,3 +224,27 @@ fn a_reply_that_timed_out_outlasts_its_masters_limit() {
     let limits = Limits { quota_keys: 40, ..Limits::default() };
     open_bug("L2452", "the key was lost", || retry_after_newer_keys(limits, 10, true, [39, 3]));
 }
+
+#[test]
+fn a_slaves_last_key_would_be_erased_once_he_has_read_it_and_closed() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = rekey_and_close(&mut net, &pair, PROMPT);
+    net.wait(120 * SECOND);
+    let is_stored = is_on_a_disk(&mut net, &keys);
+    open_bug("K2451", "still stored", || assert!(!is_stored, "it is still stored after two minutes"));
+}
+
+#[test]
+fn a_master_would_not_be_refused_for_a_slave_whose_proxy_hides_each_reading() {
+    let first_refusal = |delivery| {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 40, ..Limits::default() });
+        let pair = Pair::a_to_b().with(|request| (request.count, request.key_bytes) = (10, 16));
+        (0..100).find_map(|_| {
+            net.wait(500 * MILLISECOND);
+            refusal(&net.ask(&pair).and_then(|keys| net.collect_with(&pair, &keys, delivery).unwrap()))
+        })
+    };
+    assert_eq!(first_refusal(Delivery::Whole), None);
+    let refused = first_refusal(Delivery::Unconfirmed);
+    open_bug("P2440", "Some(Quota)", || assert_eq!(refused, None));
+}
