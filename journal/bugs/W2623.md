@@ -1,7 +1,5 @@
 # W2623: `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** TRL43, and `docs/history.md`: a `takeover` is from a machine that ran late or synced slowly.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `reason_for_takeover` in `crates/operator/report/src/site.rs` looks for "was active" and for `ran-late` separately, in any run of the other machine, within 3 s on either side. So it takes the first from the run that stopped, and the second from the next run, which began after the role had changed.
 
-**Fix.** Take both from one run. Give no reason if that run stopped in order.
+**Fix.** The role and the delay are taken from one run, which was active before the takeover. If that run ended then, it gave up its role by stopping or crashing, and no reason is given. That covers `slow-sync` too.
 
-**Elsewhere.** By reading, a crash with a quick restart is blamed on the CPU too, and `slow-sync` is matched in the same way.
+**Cost.** A slow machine that is killed within a second of losing its role is not named.
 
-**Test.** `bugs/cases/w2623_report_blames_cpu_for_a_restart.py`.
+**Test.** `a_takeover_is_blamed_only_on_a_run_that_was_active_and_went_on`, in `crates/operator/report/src/tests.rs`.

@@ -55,19 +55,22 @@ impl Site {
 
     /// Why this machine became the active one then, if its partner's record shows it.
     fn reason_for_takeover(&self, machine: &Name, at: Millis) -> Option<String> {
-        let held = |wanted: &dyn Fn(&Condition) -> bool| {
-            let mut others = self.sheets().filter(|sheet| sheet.machine != *machine);
-            let is_then = |(condition, span): &(Condition, Span)| {
-                wanted(condition) && span.touches(Span::at(at), LONGEST_SILENCE)
-            };
-            others.find(|sheet| sheet.conditions.iter().any(is_then)).map(|sheet| &sheet.machine)
+        let is_then = |span: &Span| span.touches(Span::at(at), LONGEST_SILENCE);
+        let was_active = |run: &&Sheet| {
+            run.conditions.iter().any(|(it, span)| is_active(it) && span.from < at && is_then(span))
         };
-        held(&is_active)?;
-        let late =
-            held(&|it| is_kind(it, RAN_LATE)).map(|other| format!("{other} was paused, or short of CPU"));
-        late.or_else(|| {
-            held(&|it| is_kind(it, SLOW_SYNC)).map(|other| format!("the disk at {other} was slow"))
-        })
+        let run = self
+            .sheets()
+            .filter(|run| run.machine != *machine)
+            .filter(was_active)
+            .max_by_key(|it| end(it))?;
+        // A run that ended then gave up its role by stopping, however late it had been.
+        if end(run) <= at + SAMPLE_EVERY && self.sheets().any(|it| end(it) > at + LONGEST_SILENCE) {
+            return None;
+        }
+        let had = |kind| run.conditions.iter().any(|(it, span)| is_kind(it, kind) && is_then(span));
+        let late = had(RAN_LATE).then(|| format!("{} was paused, or short of CPU", run.machine));
+        late.or_else(|| had(SLOW_SYNC).then(|| format!("the disk at {} was slow", run.machine)))
     }
 
     /// In all the hours that were asked for.
@@ -168,6 +171,11 @@ impl Site {
         }
         events
     }
+}
+
+/// A run's last sample.
+fn end(run: &Sheet) -> Millis {
+    run.conditions.iter().map(|(_, span)| span.until).max().unwrap_or(0)
 }
 
 fn is_no_cover(condition: &Condition) -> bool {

@@ -199,3 +199,24 @@ fn the_page_begins_with_who_was_refused_and_why() {
     assert!(first_table.contains("<td>7</td><td>The links had too little key</td>"), "{page}");
     assert!(!page.contains("available_percent") && !page.contains("down_s"), "{page}");
 }
+
+/// W2623
+#[test]
+fn a_takeover_is_blamed_only_on_a_run_that_was_active_and_went_on() {
+    let role = |role: &str, from, until| (Condition::Role(role.into()), span(from, until));
+    let late = |at| (Condition::Alarm { kind: RAN_LATE.into(), about: Vec::new() }, span(at, at));
+    let takeovers = |runs_of_west: Vec<Vec<(Condition, Span)>>| {
+        let sheet =
+            |machine: &str, conditions| Sheet { machine: machine.into(), conditions, ..Sheet::default() };
+        let partner = sheet("west.standby", vec![role("standby", 0, 99), role("active", 100, 200)]);
+        let sheets = runs_of_west.into_iter().map(|it| sheet("west", it)).chain([partner]);
+        let runs = (1..).zip(sheets).map(|(id, sheet)| (id, 1, sheet)).collect();
+        let events = Report::new(PERIOD, vec![says("west", runs)]).events;
+        Vec::from_iter(events.into_iter().filter(|it| it.kind == "takeover").map(|it| it.detail))
+    };
+    let (before, after) = (role("active", 0, 99), role("standby", 101, 200));
+    let paused = takeovers(vec![vec![before.clone(), late(101), after.clone()]]);
+    assert_eq!(paused, ["west was paused, or short of CPU"]);
+    assert_eq!(takeovers(vec![vec![before.clone()], vec![late(101), after.clone()]]), [""; 0]);
+    assert_eq!(takeovers(vec![vec![before, late(98)], vec![after]]), [""; 0]);
+}
