@@ -66,6 +66,16 @@ tests:
       - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
         eval_time: 10m
         exp_samples: []
+  - name: A reserve is frozen, and fills again
+    interval: 15s
+    input_series:
+      - { series: 'up{job="keybraid",instance="a:1"}', values: 1x40 }
+      - { series: 'keybraid_info{instance="a:1",node="a",machine="a"}', values: 1x40 }
+      - { series: 'keybraid_link_reserve_bytes{instance="a:1",peer="b"}', values: 3000000x15 0+30000x24 }
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertname="KeybraidLinkRunsDry", alertstate="firing"}[1h])
+        eval_time: 10m
+        exp_samples: []
   - name: The only neighbour dies
     interval: 15s
     input_series:

@@ -195,10 +195,13 @@ groups:
         annotations:
           summary: 1% of {{ $labels.call }} calls at {{ $labels.machine }} take over 100 ms
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
+      # Key that is frozen or discarded leaves in one step, which the line takes for a drain. The last term outlasts
+      # the wait only if the reserve keeps falling.
       - alert: KeybraidLinkRunsDry
         expr: |
           group by (node, peer) (
-            (predict_linear(keybraid_link_reserve_bytes[150s], 300) < 0 and deriv(keybraid_link_reserve_bytes[150s]) < 0)
+            (predict_linear(keybraid_link_reserve_bytes[150s], 300) < 0 and deriv(keybraid_link_reserve_bytes[150s]) < 0
+              and keybraid_link_reserve_bytes < keybraid_link_reserve_bytes offset 45s)
             * on (instance) group_left (node) keybraid:machine)
         for: 1m
         labels: { severity: ticket }

@@ -1,7 +1,5 @@
 # W2762: after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
 
-**Known issue.** No fix has landed.
-
 **Found by** a model doing a settlement house's work.
 
 **Promise.** TRL33 in spirit: one cause gives one alert. And the alert's own words are false.
@@ -18,8 +16,8 @@
 
 **Cause, traced in the rule.** Frozen key leaves `keybraid_link_reserve_bytes`, so that gauge steps down. The rule in `examples/prometheus/alerts.yml` fits a line through 150 s, and reads the step as a drain for longer than its `for: 1m`.
 
-**Fix.** Require that the link now spends more than it takes in, by its counters, or that the gauge has fallen in the last 30 s too.
+**Fix.** The rule also requires that the gauge is lower than it was 45 s ago. One step down meets that for less than the rule's minute, whatever caused it.
 
-**Elsewhere.** Three fired briefly, 70 s after one relay was restarted with an expired certificate. By reading, any discarded reserve does the same.
+**Cost.** The ticket ends 45 s after a link has run dry, and the rule needs a scrape at least every 45 s.
 
-**Test.** `bugs/cases/w2762_filling_links_are_called_dry.py`.
+**Test.** "A reserve is frozen, and fills again", in `examples/prometheus/alerts.test.yml`.
