@@ -19,7 +19,7 @@ from bugs.rig.operators import request
 from bugs.rig.tunnels import preshared_key, private_key, public_key
 
 
-@bug("S2739", "open", "the upgrade fails", seconds=15, root=True, programs=["softhsm2-util", "wg"])
+@bug("S2739", "fixed", seconds=15, root=True, programs=["softhsm2-util", "wg"])
 def for_a_tunnel_agent(control: bool) -> Faults:
     """In the control `pin-source` is a file's path."""
     hsm, folder, stand_ins = Hsm(), scratch(), scratch()
@@ -49,5 +49,6 @@ def for_a_tunnel_agent(control: bool) -> Faults:
         (stand_ins / "keybraid").symlink_to(KEYBRAID.resolve())
         script = (ROOT / "packaging/debian/postinst").read_text()
         script = script.replace("/run/systemd/system", str(folder)).replace("/etc/keybraid-tunnel", str(folder))
+        script = script.replace("/run/credentials/keybraid-tunnel.service", str(hsm.folder))
         if (done := run("sh", "-c", script, "postinst", "configure", env=env)).returncode:
             yield f"the upgrade fails: {done.stderr.strip()[-260:]}"

@@ -1,7 +1,5 @@
 # S2739: the package's upgrade fails if a tunnel agent's PIN is a systemd credential
 
-**Known issue.** No fix has landed.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** OPS70 (an upgrade restarts a checked agent), with HSM1. The manual offers `LoadCredential=` for the PIN, and a URI for a tunnel's key.
@@ -18,8 +16,10 @@
 
 **Cause, traced.** `packaging/debian/postinst` runs `tunnel --check` outside the unit. `run` in `crates/keybraid/src/commands/tunnel.rs` calls `Agent::new`, which logs in to the token, before it looks at the layout.
 
-**Fix.** Have `postinst` check only the layout, which needs no private key, as `--guard` needs none.
+**Fix.** `postinst` runs the check with `$CREDENTIALS_DIRECTORY` set to `/run/credentials/keybraid-tunnel.service`, where systemd keeps the running unit's. Its message no longer blames the layout. A check of the layout alone would have needed a new option, and would restart an agent whose token is away.
 
-**Elsewhere.** By reading, it also fails if the token is away, or its module needs a variable from a drop-in. The manual's `node --check`, `doctor`, `request`, `storage-key` and `proxy --check` run outside the unit too, and it should say how they get a credential.
+**Elsewhere.** A module's variable in a drop-in must still be given to `dpkg --configure`, as `docs/tunnels.md` says. `docs/hsm.md` says how the other commands get a credential.
 
-**Test.** `bugs/cases/s2739_upgrade_with_a_pin_in_a_credential.py`.
+**Cost.** None.
+
+**Test.** `bugs/cases/s2739_upgrade_with_a_pin_in_a_credential.py`, which puts a folder of its own in that one's place. It has not been run under a real systemd.
