@@ -1,7 +1,5 @@
 # P2877: a wrapped `second-mask.key` in the directory makes its node refuse each change of the map
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** HSM15 and OPS49.
@@ -20,6 +18,8 @@ The harm is small. The revocation held at that node at once, and a `sync` 3 s la
 
 **Cause, traced.** `update_machine` (`crates/operator/cluster/src/sync.rs`) sends the second mask with every new map. `check_names_no_new_key` (`crates/site/config/src/tokens.rs`) takes the wrapped text for a new key's URI, although the node has its mask and would ignore this one.
 
-**Fix.** Drop a sent mask before that check if the node has its own. In `mask_in`, derive the mask when the file is wrapped. A wrapped `mask.key` goes the same way to a node that lacks one.
+**Fix.** A node drops a wrapped copy of either mask before that check, if it has that mask already. One that lacks the mask still refuses, and then the message's advice is right. The directory does not derive it afresh, since a mask may have been drawn at random, or derived from an earlier CA.
+
+**Cost.** None.
 
 **Test.** `bugs/cases/p2877_wrapped_second_mask_in_the_directory.py`.

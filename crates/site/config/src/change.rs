@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keybraid_tls::{key_id, next_key_path, read_pem};
+use keybraid_tls::{is_uri, key_id, next_key_path, read_pem};
 
 use super::approvals::check_own_files;
 use super::edition::{Edition, FORMAT, SharedFile};
@@ -229,6 +229,11 @@ fn advance(
         check_is_recorded(&update, editions.in_force.as_ref(), old).map_err(Refused::Invalid)?;
     }
     let is_reload = editions.in_force.is_none() && update.map.is_none() && update.directory.is_none();
+    // A machine keeps the masks that it has, so a wrapped copy of one brings in no key.
+    if let Some(masks) = &old.core.own_mask {
+        update.mask.take_if(|it| is_uri(it));
+        update.second_mask.take_if(|it| is_uri(it) && masks.has_second());
+    }
     check_names_no_new_key(&update, folder).map_err(Refused::Invalid)?;
     let (new, mut files) = Loaded::read_under(folder, &update, editions).map_err(Refused::Invalid)?;
     check_keys_stay(&update, [old, &new], &files).map_err(Refused::Invalid)?;
