@@ -1,7 +1,5 @@
 # W2876: `node --check` and `doctor` pass a storage key that does not open the data
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** DIA7, whose check of the files is meant to say when "the node would not start".
@@ -18,6 +16,8 @@
 
 **Cause, read.** `check` (`crates/site/node/src/daemon.rs`) only sees that the key is well formed. `examine` (`doctor/mod.rs`) relies on that, and opens no store so that it may run beside the node.
 
-**Fix.** Keep a check value of the key in a small file in the data folder, and compare it in both. Have a running node raise an alarm when its key's file no longer holds the key in use. That would also expose L2870 before a restart.
+**Fix.** `--check`, and so `doctor`, read the fingerprints of its keys that `store.db` already holds, and compare them with the storage key and the next. The file is opened as immutable, so no lock is taken and nothing is written. No new file was needed.
 
-**Test.** `bugs/cases/w2876_doctor_passes_a_wrong_storage_key.py`.
+**Cost.** None. A store that cannot be read, as by another user, is passed as before. A running node raises no alarm of its own.
+
+**Test.** `a_check_beside_the_running_node_refuses_a_storage_key_that_does_not_open_its_data`, in `crates/keybraid/tests/processes/daemon/settings.rs`.

@@ -97,6 +97,18 @@ impl Store {
         Some(i32::from_be_bytes(format)).filter(|format| *format >= migrate::OLDEST_FORMAT)
     }
 
+    /// Fails if the folder is under neither `identity` nor a change to `next`. Another process may have it open.
+    pub fn check_keys(dir: &Path, (identity, next): (&[u8], Option<&[u8]>)) -> Result<(), StoreError> {
+        let (path, candidates) = (dir.join(folder::DATABASE), seal::Keys::candidates(identity, next)?);
+        match database::needed_keys(&path) {
+            Some(needed) if candidates.iter().all(|keys| keys.fingerprints() != needed) => {
+                let is_changing = needed.len() == 2 * candidates[0].fingerprints().len();
+                Err(if is_changing { StoreError::Changing(path) } else { StoreError::WrongIdentity(path) })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if [`open`](Self::open) would refuse this for any folder.
     pub fn check_identity(identity: &[u8]) -> Result<(), StoreError> {
         seal::Sealer::new(identity).map(drop)

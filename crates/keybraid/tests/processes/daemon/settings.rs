@@ -106,3 +106,15 @@ fn a_check_passes_the_device_of_a_link_that_was_retired() {
         check(&net, edited(&earlier, |it| add_device(it, "east"))).fails(2, "to which this node has no link");
     }
 }
+
+/// W2876
+#[tokio::test]
+async fn a_check_beside_the_running_node_refuses_a_storage_key_that_does_not_open_its_data() {
+    let net = Net::start(SMALL).await;
+    let config = net.layout().node("east").config();
+    let check = || keybraid(&["node", "--check", "--config", config.to_str().unwrap()]);
+    check().succeeds();
+    fs::write(config.with_file_name("storage.key"), "5a".repeat(32)).unwrap();
+    check().fails(2, "storage secret has changed");
+    net.pair().rekey().await;
+}

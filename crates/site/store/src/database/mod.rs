@@ -8,7 +8,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use rusqlite::Connection;
+use rusqlite::{Connection, OpenFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::rows::{self, Rows};
@@ -45,6 +45,16 @@ impl Summary {
         let sealed = sealer.seal(Context::Summary, self);
         connection.prepare_cached("UPDATE summary SET sealed = ?")?.execute([sealed]).map(drop)
     }
+}
+
+/// The [fingerprints](Keys::fingerprints) of the keys that the file is under, if they can be read. It takes no lock and
+/// writes nothing, so a node may have the file open.
+pub fn needed_keys(path: &Path) -> Option<Vec<u8>> {
+    let escaped =
+        String::from_iter(path.as_os_str().as_encoded_bytes().iter().map(|it| format!("%{it:02x}")));
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    let connection = Connection::open_with_flags(format!("file:{escaped}?immutable=1"), flags).ok()?;
+    connection.query_row("SELECT identity FROM summary", [], |row| row.get(0)).ok()
 }
 
 /// What a [`Database`] keeps in memory.
