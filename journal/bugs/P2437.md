@@ -6,6 +6,15 @@
 
 **Fix.** All revocations that may go ahead go with the first that is due. So a stream makes two editions a second at most, and none waits longer than before.
 
+Thirty machines of that network ran on one host, while ten revocations a second were held up for 8 s. These are three alternate runs.
+
+| | Editions | A machine's CPU, in ms a second: median | Most |
+|---|---|---|---|
+| Before | 44 | 21; 16; 21 | 64; 68; 63 |
+| After | 10 | 13; 14; 10 | 24; 28; 28 |
+
+The run of 1,000 nodes was not repeated.
+
 **What did not help.** Comparing over the open connection, with no handshake, took the median from 9.5 ms to 8.5.
 
 **Cost.** A revocation may go ahead that the next delta would have carried. One edition costs what it did, against 7 ms for a delta.

@@ -14,6 +14,8 @@ At 60% it always yields, but too late for 1 or 2 rekeys in 60 spells, by the luc
 
 In both of the remaining cases that were traced, the lossy machine yielded for 110 ms, but its standby made no claim in that time. Once it is alone, the standby must be sent every record over the bad line.
 
+The margin for a partner that has stalled [may add a third](../decisions/stalls-and-silence.md#how-long-to-wait-for-a-partner) to those misses.
+
 **Fix to try.** Have a leader that yields stop leading. Send a follower only the commits that it has missed.
 
 **Test.** `a_lossy_active_machine_loses_it` in `crates/lab/sim/tests/scripted/bad_lines.rs`.

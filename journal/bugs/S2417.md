@@ -15,7 +15,7 @@
 - On waking, the standby needs a whole copy, although it lacks a few commits.
 - Until a view names it again, `Waiting::title` gives it no title.
 
-**Fix, in part.** A silent standby that had caught up keeps its session for a second. It wakes to a few commits, and a view names it again at once. With 12,800 keys and lines of 2 ms, it now survives a kill 5 ms after its stall. Before, it survived none in the 100 ms that were tried.
+**Fix, in part.** A silent standby that had caught up keeps its session for a second. It wakes to a few commits, and a view names it again at once. With 12,800 keys and lines of 2 ms, it now survives a kill 5 ms after its stall. Before, it survived none in the 100 ms that were tried. On real processes, the first script's kill 15 ms after the stall held in 2 of 2 runs, and its kill during the stall in none.
 
 Three things had relied on the session's end:
 
