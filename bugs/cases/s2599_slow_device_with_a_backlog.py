@@ -58,11 +58,11 @@ def starved(devices: Devices, control: bool, seconds: int) -> Faults:
             yield f"after {seconds} s the link has kept {kept:.0f} bytes, and the pair has had {tally(rekeys.calls)}"
 
 
-@bug("S2599", "open", "the link has kept", seconds=65)
+@bug("S2599", "fixed", seconds=65)
 def whose_full_batch_takes_over_ten_seconds(control: bool) -> Faults:
     yield from starved(SlowForEachKey(KBPS), control, 60)
 
 
-@bug("S2599", "open", "the link has kept", seconds=105)
+@bug("S2599", "fixed", seconds=105)
 def whose_far_end_takes_over_a_minute_for_a_block(control: bool) -> Faults:
     yield from starved(OneAtATimeAtTheFarEnd(KBPS), control, 100)

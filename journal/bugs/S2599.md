@@ -1,7 +1,5 @@
 # S2599: a slow device that keeps up with its link gives no key at all while it has a backlog
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing gateways and devices.
 
 **Promise.** B7, B11, DEV1 and DEV2. The manual's rule for slow devices allows 128 ms a key at 2 kbit/s.
@@ -24,6 +22,8 @@
 1. `draw_in_batches` asks for 128 keys, which outlasts `REQUEST_TIMEOUT` (10 s). Only refusals halve a batch, so the next is as large.
 2. A block has about 1,024 keys, and `fetch` drops all that it has got at `FETCH_TIMEOUT` (60 s). The leader's next block is as large.
 
-**Fix.** Start with small batches and blocks, double them on success, and halve them after a timeout or `Unavailable`. Time a fetch by its progress.
+**Fix.** After a call that times out, a device is asked for an eighth as many keys at a time, and for twice as many after each quick answer. The second case is mended by [L2590](L2590.md)'s window, which makes the next block small.
+
+**Cost.** The first batch, or the first block, is still lost.
 
 **Test.** `bugs/cases/s2599_slow_device_with_a_backlog.py`.

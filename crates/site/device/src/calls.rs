@@ -30,17 +30,24 @@ pub(crate) struct Calls {
     /// The device's name for the node at the other end.
     pub peer: String,
     post: Post,
+    /// How many keys it is thought to serve in time. Only a call that it does not answer lowers this.
+    keys_in_time: u32,
 }
 
 impl Calls {
     pub fn new(endpoint: Endpoint, peer: &str) -> Self {
-        Self { http: KeepAlive::new(endpoint), peer: peer.into(), post: Post::Untried }
+        Self {
+            http: KeepAlive::new(endpoint),
+            peer: peer.into(),
+            post: Post::Untried,
+            keys_in_time: u32::MAX,
+        }
     }
 
     /// How many of `keys` one call may be for. A GET could draw more than one, but the far end must
     /// keep up.
     pub fn at_most(&self, keys: u32) -> u32 {
-        if matches!(self.post, Post::Untried | Post::Works) { keys } else { 1 }
+        if matches!(self.post, Post::Untried | Post::Works) { keys.min(self.keys_in_time) } else { 1 }
     }
 
     /// The device has long refused everything, so it may have been swapped for another.
@@ -56,7 +63,7 @@ impl Calls {
 
     pub async fn enc_keys(&mut self, count: u32, key_bytes: u32) -> Result<Vec<DeviceKey>, ClientError> {
         let get = (count == 1).then(|| Request::enc_key_by_get(&self.peer, key_bytes * 8));
-        self.post_or_get(Request::enc_keys(&self.peer, count, key_bytes * 8), get).await
+        self.timed(count, Request::enc_keys(&self.peer, count, key_bytes * 8), get).await
     }
 
     /// For a device whose status says that fewer and shorter keys may be asked for.
@@ -66,7 +73,24 @@ impl Calls {
 
     pub async fn dec_keys(&mut self, ids: &[DeviceKeyId]) -> Result<Vec<DeviceKey>, ClientError> {
         let get = (ids.len() == 1).then(|| Request::dec_key_by_get(&self.peer, &ids[0]));
-        self.post_or_get(Request::dec_keys(&self.peer, ids), get).await
+        self.timed(ids.len() as u32, Request::dec_keys(&self.peer, ids), get).await
+    }
+
+    /// A call that times out still destroys its keys, so the next asks for far fewer.
+    async fn timed(
+        &mut self,
+        count: u32,
+        post: Request,
+        get: Option<Request>,
+    ) -> Result<Vec<DeviceKey>, ClientError> {
+        let started = Instant::now();
+        let outcome = self.post_or_get(post, get).await;
+        if started.elapsed() >= REQUEST_TIMEOUT {
+            self.keys_in_time = (count / 8).max(1);
+        } else if outcome.is_ok() && started.elapsed() < REQUEST_TIMEOUT / 4 {
+            self.keys_in_time = self.keys_in_time.max(count.saturating_mul(2));
+        }
+        outcome
     }
 
     async fn post_or_get(
