@@ -1,7 +1,5 @@
 # S2731: eight calls that an outage has left waiting keep a machine from its token after that is back
 
-**Known issue.** No fix has landed.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** HSM9: it carries on by itself when the token is back.
@@ -18,6 +16,6 @@
 
 **Cause, traced.** `call` in `crates/site/tls/src/pkcs11/token.rs` refuses everything while `MAX_OVERDUE` calls are unfinished. The machine's own probes use up all eight. Also, one waiting call holds `in_use`, so `finalise` never runs.
 
-**Fix.** Let the probe keep at most one call overdue for each doubling of the outage, outside that limit. Once one succeeds, stop counting older calls. Say in the manual that a module needs its own timeouts.
+**Fix.** Only the calls that are overdue since the module last answered count. Past eight of them, one trial goes through after a wait that grows by a second each time. A module holds 512 threads at most.
 
 **Test.** `bugs/cases/s2731_lost_calls_shut_out_a_token_that_is_back.py`.

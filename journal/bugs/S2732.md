@@ -1,7 +1,5 @@
 # S2732: after one failed `C_Finalize`, a machine never initialises its token's module again
 
-**Known issue.** No fix has landed.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** HSM9: it carries on by itself when the token is back.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `Module::finalise` in `crates/site/tls/src/pkcs11/token.rs` sets `State::Loaded` before it knows the outcome. The next `library` then gets `CryptokiAlreadyInitialized`, takes the module for another program's, and sets `State::Shared`. Nothing leaves that state.
 
-**Fix.** Stay in `Initialised` unless `C_Finalize` succeeds, or says that the module is not initialised. Take a module as shared only at the first load.
-
 **Elsewhere.** By reading, a `Shared` module that its owner finalises is never initialised again either.
+
+**Fix.** A module has no state that it cannot leave. After a passing fault it is initialised again, whatever `C_Finalize` said, and whoever initialised it first.
 
 **Test.** `bugs/cases/s2732_one_failed_finalise.py`.

@@ -1,7 +1,5 @@
 # S2738: a Python client with a wrong key label ends its program's own sessions with the token
 
-**Known issue.** No fix has landed.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** HSM1 and CLI16: a client takes a URI. `State::Shared` shows that the program's own use is meant to be left alone.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `Module::run` (`crates/site/tls/src/pkcs11/token.rs`) finalises the module after any `Fault::Passing`, and a missing key is one. It knows of another user only if that one initialised first. `in_use` does not cover the program's threads, so by reading one that is inside the module then could crash.
 
-**Fix.** Finalise only in Keybraid's own programs. In the client library, only close its own sessions and open new ones.
-
 **Elsewhere.** By reading, the Rust client too. So would any passing fault of one token, for the sessions with another token of that module.
+
+**Fix.** Only Keybraid's own programs finalise a module. A client closes its own sessions, and initialises the module again, which does no harm.
 
 **Test.** `bugs/cases/s2738_client_ends_its_programs_sessions.py`.

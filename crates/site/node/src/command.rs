@@ -62,6 +62,7 @@ pub fn parse<Cli: clap::Parser>() -> Cli {
 impl Process {
     /// Sets up the process, runs the command, and reports its error.
     pub fn run(self, command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
+        keybraid_tls::own_the_modules();
         let (writer, flush) = logging::writer();
         let mut flush_when_dropped = Some(flush);
         let log = tracing_subscriber::fmt()

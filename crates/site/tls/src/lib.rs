@@ -40,8 +40,8 @@ pub use identity::{Identity, Role};
 pub use ids::Ids;
 pub use key::{key_id, read_key};
 pub use pkcs11::{
-    Wrapper, beside, close_sessions, handshake, has_loaded_a_module, is_loaded, is_uri, refuse_pin,
-    successor, unwrapped, uri_in,
+    Wrapper, beside, close_sessions, handshake, has_loaded_a_module, is_loaded, is_uri, own_the_modules,
+    refuse_pin, successor, unwrapped, uri_in,
 };
 pub use request::{KeyKind, SigningRequest};
 pub use rustls::pki_types::ServerName;

@@ -12,6 +12,6 @@ mod wrap;
 pub use handshake::handshake;
 pub use key::is_loaded;
 pub(crate) use key::{generate, load, reload};
-pub use token::{close_sessions, has_loaded_a_module};
+pub use token::{close_sessions, has_loaded_a_module, own_the_modules};
 pub use uri::{beside, is_uri, refuse_pin, successor, uri_in};
 pub use wrap::{Wrapper, unwrapped};

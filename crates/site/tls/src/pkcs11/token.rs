@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -23,14 +24,24 @@ pub(super) const SLOW: Duration = Duration::from_secs(30);
 /// For making a key. RSA can take this long on a smart card.
 pub(super) const VERY_SLOW: Duration = Duration::from_secs(300);
 const CLOSE_LIMIT: Duration = Duration::from_secs(1);
-/// While this many calls to a module are overdue, others fail at once.
+/// Once this many calls are overdue with none answered since, most fail at once. Each further one waits a second longer.
 const MAX_OVERDUE: usize = 8;
+/// Of calls that have never returned from one module.
+const MAX_THREADS: usize = 512;
 /// Some modules see that a token is back only when they are initialised.
 const REINITIALISE_AFTER: Duration = Duration::from_secs(1);
 
 /// By process, since a forked one may not use its parent's sessions.
 type Modules = Vec<((u32, PathBuf), Arc<Module>)>;
 static MODULES: Mutex<Modules> = Mutex::new(Vec::new());
+
+static MAY_FINALISE: AtomicBool = AtomicBool::new(false);
+
+/// For a program that uses tokens only through this crate. Finalising a module ends every session in the process, so a
+/// library never does.
+pub fn own_the_modules() {
+    MAY_FINALISE.store(true, Ordering::Relaxed);
+}
 
 /// If so, an ordinary exit runs its destructors, which crash any thread that is still in it.
 pub fn has_loaded_a_module() -> bool {
@@ -107,8 +118,7 @@ pub(super) fn call<T: Send + 'static>(
     work: impl Fn(&mut Session, &Uri) -> Result<T, Fault> + Send + 'static,
 ) -> Result<T, Error> {
     let module = Module::at(&uri.token.module);
-    lock(&module.overdue).retain(|call| !call.is_finished());
-    if lock(&module.overdue).len() >= MAX_OVERDUE {
+    if !lock(&module.overdue).admits(Instant::now()) {
         return Err(uri.error("the token does not answer"));
     }
     let ((answer, outcome), own, its_uri) = (mpsc::channel(), module.clone(), uri.clone());
@@ -117,12 +127,36 @@ pub(super) fn call<T: Send + 'static>(
     match outcome.recv_timeout(limit) {
         Ok(outcome) => {
             let _ = thread.join();
+            lock(&module.overdue).since_an_answer = 0;
             outcome.map_err(|cause| uri.error(cause))
         }
         Err(_) => {
-            lock(&module.overdue).push(thread);
+            let mut overdue = lock(&module.overdue);
+            overdue.calls.push(thread);
+            overdue.since_an_answer += 1;
             Err(uri.error(format!("the token did not answer within {} s", limit.as_secs())))
         }
+    }
+}
+
+/// A call that an outage has caught may never return, although later ones do.
+#[derive(Default)]
+struct Overdue {
+    calls: Vec<JoinHandle<()>>,
+    since_an_answer: usize,
+    next_trial: Option<Instant>,
+}
+
+impl Overdue {
+    fn admits(&mut self, now: Instant) -> bool {
+        self.calls.retain(|call| !call.is_finished());
+        self.since_an_answer = self.since_an_answer.min(self.calls.len());
+        let excess = self.since_an_answer.checked_sub(MAX_OVERDUE);
+        if self.calls.len() >= MAX_THREADS || excess.is_some() && self.next_trial.is_some_and(|at| now < at) {
+            return false;
+        }
+        self.next_trial = excess.map(|excess| now + Duration::from_secs(excess as u64 + 1));
+        true
     }
 }
 
@@ -136,7 +170,7 @@ struct Module {
     /// Shared by calls, and taken whole to finalise the library.
     in_use: RwLock<()>,
     idle: Mutex<HashMap<TokenName, Vec<Session>>>,
-    overdue: Mutex<Vec<JoinHandle<()>>>,
+    overdue: Mutex<Overdue>,
 }
 
 #[derive(Default)]
@@ -145,8 +179,6 @@ enum State {
     Unloaded,
     Loaded(Pkcs11),
     Initialised(Pkcs11, Instant),
-    /// By the program that we are a library of, so it is not ours to finalise.
-    Shared(Pkcs11),
 }
 
 impl Module {
@@ -165,7 +197,7 @@ impl Module {
 
     fn run<T>(&self, token: &TokenName, work: Work<T>) -> Result<T, Fault> {
         match self.run_once(token, work) {
-            Err(Fault::Passing(_)) if self.finalise() => self.run_once(token, work),
+            Err(Fault::Passing(_)) if self.restart() => self.run_once(token, work),
             outcome => outcome,
         }
     }
@@ -204,21 +236,22 @@ impl Module {
             ))
         };
         let library = match &*state {
-            State::Initialised(library, _) | State::Shared(library) => return Ok(library.clone()),
+            State::Initialised(library, _) => return Ok(library.clone()),
             State::Loaded(library) => library.clone(),
             State::Unloaded => Pkcs11::new(&self.path).map_err(unusable)?,
         };
         *state = State::Loaded(library.clone());
         *state = match library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            Ok(()) => State::Initialised(library.clone(), Instant::now()),
-            Err(Failure::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => State::Shared(library.clone()),
+            Ok(()) | Err(Failure::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {
+                State::Initialised(library.clone(), Instant::now())
+            }
             Err(cause) => return Err(unusable(cause)),
         };
         Ok(library)
     }
 
-    /// Returns whether it did.
-    fn finalise(&self) -> bool {
+    /// Has the next call initialise the library again. Returns whether it did.
+    fn restart(&self) -> bool {
         let Ok(_alone) = self.in_use.try_write() else { return false };
         let mut state = lock(&self.state);
         let library = match &*state {
@@ -227,7 +260,11 @@ impl Module {
         };
         lock(&self.idle).clear();
         *state = State::Loaded(library.clone());
-        library.finalize().is_ok()
+        if MAY_FINALISE.load(Ordering::Relaxed) {
+            // If this fails, the next restart tries again.
+            let _ = library.finalize();
+        }
+        true
     }
 }
 
