@@ -12,7 +12,7 @@
 
 **Cause (traced).** `Candidates::witnesses` (`model/src/witnesses.rs`) takes no witness beyond `reach_km`, even if that leaves one. `Parts::wanted_guard` then drops the guard in silence, and `deployment/applications.rs` does not look at the witnesses.
 
-**Fix.** `enrol`, `apply` and `bundle` refuse a new recovery node for a home with under two witnesses. A site that has such applications and comes down to one, by whatever change, raises `no-recovery`.
+**Fix.** `enrol`, `apply` and `bundle` refuse a new recovery node for a home with under two witnesses. `status` warns of a site that has such applications and comes down to one, by whatever change.
 
 Giving it a far witness unasked was not taken, since each of its views would then wait for another city.
 

@@ -176,10 +176,6 @@ fn advice(kind: AlarmKind) -> &'static str {
         AlarmKind::HsmDown => {
             "Its HSM does not answer, and its log says how. Do not restart it until that is mended."
         }
-        AlarmKind::NoRecovery => {
-            "It has under two witnesses, so its recovery nodes could not stand in for it. List more as `witnesses` in its \
-             node.toml in the directory, and run `admin DIR sync`."
-        }
         AlarmKind::NoMask => "Run `admin DIR sync`, which sends it a mask.key.",
         AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",
         AlarmKind::ConfigBehind => {

@@ -215,6 +215,9 @@ pub struct StatusReport {
     /// Its certificate in force is only in the data folder, since the bundle is read-only.
     #[serde(default)]
     pub has_stale_bundle: bool,
+    /// It has too few witnesses for its applications' recovery nodes. A former release could not read a new kind of alarm.
+    #[serde(default)]
+    pub is_unrecoverable: bool,
     /// The standby and the recorder that its replies wait for.
     #[serde(default)]
     pub backers: Vec<keybraid_core::MachineId>,

@@ -461,19 +461,7 @@ impl Loaded {
         let needs_second = self.nodes[self.core.id.index()].second_mask_salt.is_some();
         let lacks_mask = self.core.own_mask.as_ref().is_none_or(|masks| needs_second && !masks.has_second());
         let no_mask = lacks_mask.then_some(AlarmKind::NoMask);
-        let has_too_few = self.core.witnesses.len() < keybraid_core::Refuges::LEAST_WITNESSES;
-        let no_recovery = self
-            .core
-            .moves
-            .refuges
-            .guard(self.core.id)
-            .filter(|_| has_too_few)
-            .map(|_| AlarmKind::NoRecovery);
-        conflict
-            .into_iter()
-            .chain(self.is_behind().then_some(AlarmKind::ConfigBehind))
-            .chain(no_mask)
-            .chain(no_recovery)
+        conflict.into_iter().chain(self.is_behind().then_some(AlarmKind::ConfigBehind)).chain(no_mask)
     }
 
     /// The file's text, if what is on disk has this digest.
@@ -584,6 +572,12 @@ impl Loaded {
              operator's directory, and run `keybraid admin sync`"
         );
         Ok(())
+    }
+
+    /// Applications here have a recovery node, but this node has too few witnesses to be recovered.
+    pub fn is_unrecoverable(&self) -> bool {
+        self.core.witnesses.len() < keybraid_core::Refuges::LEAST_WITNESSES
+            && self.core.moves.refuges.guard(self.core.id).is_some()
     }
 
     pub fn revoked_certs(&self) -> &BTreeSet<Fingerprint> {

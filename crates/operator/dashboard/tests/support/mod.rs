@@ -147,6 +147,7 @@ impl Ring {
             dec_waits: Histogram::default(),
             timings: None,
             has_stale_bundle: false,
+            is_unrecoverable: false,
             backers: Vec::new(),
             api_connections: 0,
             issued_bytes: total(100.0),

@@ -77,6 +77,7 @@ impl Api {
         let (meter, whole_run) = (&self.engine.meter, self.engine.meter.whole_run());
         let (enc_waits, dec_waits) = (whole_run.enc_keys.served, whole_run.dec_keys.served);
         let config = self.config();
+        report.is_unrecoverable = config.is_unrecoverable();
         let has_stale_bundle = config.folder.is_stale(&config.settings.cert);
         Ok(StatusReport { enc_waits, dec_waits, has_stale_bundle, timings: Some(meter.latest()), ..report })
     }

@@ -51,6 +51,7 @@ impl Engine {
             dec_waits: Default::default(),
             timings: None,
             has_stale_bundle: false,
+            is_unrecoverable: false,
             backers: self.machine.backers(),
             api_connections: 0,
             issued_bytes: self.calls.issued_bytes,

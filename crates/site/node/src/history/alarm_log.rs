@@ -24,10 +24,7 @@ pub fn log_alarm(config: &Loaded, Alarm { kind, about }: Alarm, raised: bool) {
 pub(super) fn log_changes(config: &Loaded, before: &[Alarm], now: &[Alarm]) {
     use AlarmKind::*;
     let is_ours = |it: &&Alarm| {
-        matches!(
-            it.kind,
-            ConfigConflict | ConfigBehind | NoMask | CertificateExpiring | TrailGap | HsmDown | NoRecovery
-        )
+        matches!(it.kind, ConfigConflict | ConfigBehind | NoMask | CertificateExpiring | TrailGap | HsmDown)
     };
     for (these, others, raised) in [(now, before, true), (before, now, false)] {
         let changed = these.iter().filter(is_ours).filter(|alarm| !others.contains(alarm));
