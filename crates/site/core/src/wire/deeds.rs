@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::KeyClaim;
 use crate::encoding::{decode, encode};
 use crate::mac::mac;
 use crate::masks::Epoch;
@@ -162,12 +161,6 @@ impl Deed {
 
     pub(crate) fn is_revoked(&self, revocations: &Revocations) -> bool {
         self.facts.issued.as_ref().is_some_and(|it| it.is_revoked(self.facts.revoked, revocations))
-    }
-
-    /// What its slave would ask for, with no token.
-    pub(crate) fn claim(&self) -> Option<KeyClaim> {
-        let (Issued { id, master, slave, .. }, revoked) = (self.facts.issued.clone()?, self.facts.revoked);
-        Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })
     }
 
     pub(crate) fn is_half(&self) -> bool {

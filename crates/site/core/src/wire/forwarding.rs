@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Deed;
+use super::{Deed, Issued};
 use crate::{AppName, KeyId, Micros, NodeId, RetryToken, Revoked, SECOND, Secret};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +95,14 @@ pub struct KeyClaim {
     pub revoked: Revoked,
     pub retry: Option<RetryToken>,
     pub refuse_single_path: bool,
+}
+
+impl Deed {
+    /// What its slave would ask for, with no token.
+    pub(crate) fn claim(&self) -> Option<KeyClaim> {
+        let (Issued { id, master, slave, .. }, revoked) = (self.facts.issued.clone()?, self.facts.revoked);
+        Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use super::strays::Strays;
 use super::{HeldKey, Issued, Ledger, State};
 use crate::chores::PART_BYTES;
 use crate::env::Env;
@@ -51,6 +50,18 @@ pub(super) struct Naming {
 }
 
 impl Naming {
+    pub fn name_again(&mut self, env: &Env, stock: StockId) {
+        if self.named.remove(&stock).is_some() {
+            self.look_soon(env);
+        }
+    }
+
+    pub fn on_unsent(&mut self, stock: StockId, claims: &[KeyClaim]) {
+        if let Some(named) = self.named.get_mut(&stock) {
+            claims.iter().for_each(|claim| _ = named.strays.remove(&claim.id.untagged()));
+        }
+    }
+
     pub fn is_looking(&self) -> bool {
         self.look.is_some()
     }
@@ -63,27 +74,6 @@ impl Naming {
     pub fn expect_look(&mut self, env: &Env) {
         if self.next_look.is_none() {
             self.look_soon(env);
-        }
-    }
-}
-
-impl Strays {
-    /// This source knows again whose a read key is.
-    pub(super) fn on_owner_known(&mut self, env: &Env) {
-        self.naming.expect_look(env);
-    }
-
-    /// The stock has a new session, or its destination has asked.
-    pub fn name_again(&mut self, env: &Env, stock: StockId) {
-        if self.naming.named.remove(&stock).is_some() {
-            self.naming.look_soon(env);
-        }
-    }
-
-    /// The stock's session could not take these.
-    pub fn on_unsent(&mut self, stock: StockId, claims: &[KeyClaim]) {
-        if let Some(named) = self.naming.named.get_mut(&stock) {
-            claims.iter().for_each(|claim| _ = named.strays.remove(&claim.id.untagged()));
         }
     }
 }

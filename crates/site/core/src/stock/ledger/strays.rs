@@ -63,6 +63,21 @@ impl Strays {
         }
     }
 
+    /// This source knows again whose a read key is.
+    pub(super) fn on_owner_known(&mut self, env: &Env) {
+        self.naming.expect_look(env);
+    }
+
+    /// The stock has a new session, or its destination has asked.
+    pub fn name_again(&mut self, env: &Env, stock: StockId) {
+        self.naming.name_again(env, stock);
+    }
+
+    /// The stock's session could not take these.
+    pub fn on_unsent(&mut self, stock: StockId, claims: &[KeyClaim]) {
+        self.naming.on_unsent(stock, claims);
+    }
+
     /// Every record has been loaded.
     pub(super) fn resume(&mut self, now: Micros) {
         self.read.sort_by_id();
