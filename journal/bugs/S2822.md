@@ -18,6 +18,6 @@ With room to spare, the excess stays. Beside a partner with 1,367 MB of memory a
 
 **Fix.** The records of a copy that the disk lacks are stored in commits of 8 MiB, and the store folds each before it takes the next. Each has a mark that lists its records. The last commit has the rest of the copy and removes the marks, and a start that finds any erases what they list. So a crash still leaves the disk as it was, or with the whole copy. A wiped journal of over 32 MiB is cut back.
 
-**Cost.** There is one new kind of record, which is on a disk only during such a copy. If the machine dies then and goes back to 0.5.0, that starts no node until it has had another copy. A standby that returns with an old backlog still holds that and the new one until the last commit.
+**Cost.** There is one new kind of record, which is on a disk only during such a copy. Release 0.5.0 cannot read it: see [S3090](S3090.md). A standby that returns with an old backlog still holds that and the new one until the last commit.
 
 **Tests.** `a_standby_stores_a_large_copy_in_parts_and_is_as_it_was_if_it_dies_between_them` in `crates/lab/sim/tests/scripted/backlogs.rs`, and `large_commits_do_not_gather_in_the_journals_and_none_leaves_them_long` in `crates/site/store/src/tests.rs`. They replace the script.

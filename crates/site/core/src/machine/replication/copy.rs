@@ -76,6 +76,8 @@ pub(in crate::machine) struct Parts {
     pub before: Batch,
     parts: VecDeque<Vec<(RecordKey, Arc<Secret>)>>,
     taken: u32,
+    /// The records of the parts that have been taken, and their marks.
+    stored: Vec<RecordKey>,
 }
 
 impl Parts {
@@ -102,7 +104,7 @@ impl Parts {
         }
         records.extend(parts.iter().flatten().cloned());
         changes.extend((0..parts.len() as u32).map(|part| (Record::UnfinishedCopy(part).key(), None)));
-        Some(Self { before: Batch::default(), parts, taken: 0 })
+        Some(Self { before: Batch::default(), parts, taken: 0, stored: Vec::new() })
     }
 
     pub fn names(&self) -> impl Iterator<Item = &RecordKey> {
@@ -117,10 +119,18 @@ impl Parts {
         let (mut batch, part) =
             (std::mem::take(&mut self.before), self.parts.pop_front().unwrap_or_default());
         let names = encode_secret(&Vec::from_iter(part.iter().map(|(name, _)| name)));
-        batch.writes.push((Record::UnfinishedCopy(self.taken).key(), Some(names)));
+        let mark = Record::UnfinishedCopy(self.taken).key();
+        self.stored.extend(part.iter().map(|(name, _)| name.clone()).chain([mark.clone()]));
+        batch.writes.push((mark, Some(names)));
         batch.writes.extend(part.into_iter().map(|(name, value)| (name, Some(Secret::clone(&value)))));
         self.taken += 1;
         batch
+    }
+
+    /// What was written before the copy, and the erasure of its parts so far. So an orderly stop leaves no mark.
+    pub fn give_up(mut self) -> Batch {
+        self.before.writes.extend(self.stored.into_iter().map(|name| (name, None)));
+        self.before
     }
 
     /// Takes those that an earlier process stored out of `records`. Returns the batch that erases them.
@@ -175,5 +185,17 @@ mod tests {
             apply(&mut own, changes);
             prop_assert_eq!(own, theirs);
         }
+    }
+
+    /// S3090
+    #[test]
+    fn a_copy_that_is_given_up_leaves_no_part_and_no_mark() {
+        let record = |number| (Record::Log(number).key(), Some(Secret::concat(&[&[7; 1 << 20]])));
+        let mut changes = Changes::from_iter((0..20).map(record));
+        let mut parts = Parts::split_off(&mut changes, &mut Records::new()).unwrap();
+        let mut disk = Changes::from_iter(parts.take_next().writes);
+        assert!(disk.contains_key(&Record::UnfinishedCopy(0).key()) && !parts.is_empty());
+        disk.extend(parts.give_up().writes);
+        assert!(disk.values().all(Option::is_none));
     }
 }

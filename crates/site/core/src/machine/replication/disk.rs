@@ -298,7 +298,7 @@ impl Disk {
 
     /// What no commit has held yet. A copy that is still being stored is given up, with the node's writes that follow it.
     pub fn into_batch(mut self) -> Batch {
-        let Some(Parts { mut before, .. }) = self.copy else { return self.queued };
+        let Some(mut before) = self.copy.map(Parts::give_up) else { return self.queued };
         let stands =
             |name: &[u8]| is_own(name) && !matches!(journal::decode(name), Some(Record::Overwritten(..)));
         before.writes.extend(self.queued.writes.into_iter().filter(|(name, _)| stands(name)));
