@@ -10,7 +10,8 @@
 //! pools end every call so, and at the bound the oldest of those make room.
 //!
 //! A key that a refused call took for its token is **unseen**. That is no fault of the master's, so it counts towards
-//! neither. A pair with many is only slowed while its calls go on being refused.
+//! neither. A pair with many is only slowed while its calls go on being refused. Past the master's bound, such pairs share one
+//! call in each pause, so their number does not matter.
 //!
 //! A pair with no room is only slowed too, by its [`overdraft`].
 
@@ -74,6 +75,18 @@ struct Master {
     refused_pairs: u32,
     /// Every slave whose pair has abandoned keys to spare, among some that no longer have.
     spare: BTreeSet<AppName>,
+    unseen: u32,
+    last_unseen_at: Micros,
+    /// When a [failing](Pair::is_failing) pair was last given keys.
+    tried_at: Micros,
+}
+
+impl Master {
+    /// Whether its failing pairs must wait. A try that leaves no key unseen ends the wait for all.
+    fn is_paused(&self, env: &Env) -> bool {
+        self.unseen > env.config.limits.quota_keys.max(SQUEEZED_QUOTA).saturating_mul(QUOTAS_PER_MASTER)
+            && env.now < (self.last_unseen_at + overdraft::PAUSE).max(self.tried_at + PAUSE_AFTER_UNSEEN)
+    }
 }
 
 impl Others {
@@ -101,6 +114,14 @@ impl Pair {
 
     fn held(&self) -> u32 {
         self.awaited.len() as u32 + self.others.as_ref().map_or(0, |others| others.counted())
+    }
+
+    /// It has left more than a few batches unseen, its last among them.
+    fn is_failing(&self) -> bool {
+        let unseen = self.others.as_ref().map(|others| &others.unseen);
+        unseen.is_some_and(|it| {
+            it.len() as u32 > SQUEEZED_QUOTA && it.last().map(|id| id.untagged()) == Some(self.last_issued)
+        })
     }
 
     fn take_awaited(&mut self, id: KeyId) -> Option<KeyId> {
@@ -178,9 +199,14 @@ impl Pairs {
 
     /// The request is about to be given keys.
     pub fn on_issuing(&mut self, env: &Env, request: &IssueRequest) {
-        if let Some(pair) = self.pairs.get_mut(&names_of(request))
-            && !pair.has_room(env, || self.masters[&request.master].keys, request.count)
+        let Some(pair) = self.pairs.get_mut(&names_of(request)) else { return };
+        if pair.is_failing()
+            && let Some(master) = self.masters.get_mut(&request.master)
+            && master.tried_at <= master.last_unseen_at
         {
+            master.tried_at = env.now;
+        }
+        if !pair.has_room(env, || self.masters[&request.master].keys, request.count) {
             let last_issued = pair.last_issued;
             pair.others().overdraft.on_drawn(env.now, last_issued, request.count);
         }
@@ -188,7 +214,11 @@ impl Pairs {
 
     /// Whether a call with a new token must wait, lest it leave yet more keys unseen.
     pub fn is_paused(&self, env: &Env, request: &IssueRequest) -> bool {
-        self.pairs.get(&names_of(request)).and_then(|pair| pair.others.as_ref()).is_some_and(|others| {
+        let Some(pair) = self.pairs.get(&names_of(request)) else { return false };
+        if pair.is_failing() && self.masters[&request.master].is_paused(env) {
+            return true;
+        }
+        pair.others.as_ref().is_some_and(|others| {
             let (unseen, quota) =
                 (others.unseen.len(), env.config.limits.quota_keys.max(SQUEEZED_QUOTA) as usize);
             let pause = if unseen > 2 * quota { overdraft::PAUSE } else { PAUSE_AFTER_UNSEEN };
@@ -287,7 +317,8 @@ impl Pairs {
         {
             pair.others().unseen.insert(id);
             pair.others().last_unseen_at = now;
-            self.master_of(issued).keys -= 1;
+            let master = self.master_of(issued);
+            (master.keys, master.unseen, master.last_unseen_at) = (master.keys - 1, master.unseen + 1, now);
         }
     }
 
@@ -300,7 +331,8 @@ impl Pairs {
             && others.unseen.remove(&issued.id)
         {
             others.passed.insert(issued.id);
-            self.master_of(issued).keys += 1;
+            let master = self.master_of(issued);
+            (master.keys, master.unseen) = (master.keys + 1, master.unseen - 1);
         }
     }
 
@@ -361,6 +393,9 @@ impl Pairs {
         }
         if was_counted {
             self.master_of(issued).keys -= 1;
+        }
+        if was_unseen {
+            self.master_of(issued).unseen -= 1;
         }
         was_counted || was_unseen
     }
