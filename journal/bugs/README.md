@@ -104,6 +104,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2146](K2146.md): after a lost disk, read keys beyond a stock's newest 2,048 stayed stored until they expired
 - [K2322](K2322.md): after two moves, a collected key can stay stored at its slave's former home
 - [K2401](K2401.md): a key that was dropped while it was being sent again was later shipped with no bytes
+- [K2403](K2403.md) (**open**): after a lost disk, a key gets the longest lifetime of any key between the same two nodes
+- [K2404](K2404.md) (**open**): a peer's key that comes to both of a gateway's machines at once can be collected under two tokens
+- [K2406](K2406.md): a key that had been read came again, marked
+- [K2407](K2407.md) (**open**): a single-path key loses its mark if its pair's terms narrow, its source loses its disk and its destination's goes back
+- [K2441](K2441.md) (**open**): each restart of the master's node starts a key's lifetime again
+- [K2443](K2443.md) (**limit**): key is used twice after a false `thaw`, or once snapshots of running processes are resumed
+- [K2445](K2445.md) (**open**): the directory keeps each mask in the clear although the machines use an HSM
+- [K2450](K2450.md) (**open**): a crash can put off the erasure of a read key by more than 10 s
+- [K2451](K2451.md) (**open**): a key that its slave has read and closed on stays on both disks, and he can fetch it again
 - [K2503](K2503.md): `revoke` does not erase uncollected keys within a lost site
 - [K2530](K2530.md): after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
 - [K2531](K2531.md) (**open**): a restart undoes a lower `key_lifetime_s` for keys that were issued under it
@@ -120,6 +129,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3040](K3040.md): the proxy and the tunnel agent use single-path keys, and say nothing of it
 - [K3045](K3045.md): one byte that is not UTF-8 in WireGuard's file stops the agent from barring an unsafe layout
 - [K3063](K3063.md): after one cancelled collection, Python's `close` leaves other keys to be collected again
+- [K3092](K3092.md) (**open**): `storage-key` and `renew` still move a linked key from its device to beside the data
 - [K3201](K3201.md) (**open**): after a site is lost with no recovery, a key that was read there under a token can go to another call
 
 ## Saved data is lost
@@ -138,7 +148,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L12](L12.md): One `apply` moved applications and retired their node
 - [L13](L13.md): `status` was clean while keys had one copy
 - [L14](L14.md): a journal that was cut to no bytes went unnoticed
-- [L15](L15.md) (**limit**): IDs can fall if both of a pair's nodes have a second copy, or after a false `take-over`
+- [L15](L15.md) (**open**): IDs can fall if both of a pair's nodes have a second copy, or after a false `take-over`
 - [L16](L16.md): a key that a copy had loaded expired early
 - [L17](L17.md): `admin` signed edits that nodes refuse
 - [L18](L18.md): `remove-standby` after `replace` dropped audit entries
@@ -267,7 +277,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L747](L747.md): the Python client lost a key when its retry was cancelled as it started
 - [L780](L780.md): a recovery node ends a lost site's wraps and tokens by its own `key_lifetime_s`
 - [L781](L781.md): `retire-node` of a stopped site destroys the keys within it, with exit 0 and no `--force`
-- [L782](L782.md) (**limit**): a site with no recovery node that serves while cut off, and then loses every disk, loses those calls' audit entries, tokens and keys within it
+- [L782](L782.md) (**open**): a site with no recovery node that serves while cut off, and then loses every disk, loses those calls' audit entries, tokens and keys within it
 - [L783](L783.md): a raise of the lifetime is lost, and the slave gets 400
 - [L784](L784.md): a gateway ignores a raise of the lifetime, so a relayed key gets 400
 - [L785](L785.md): one lost disk erases the trail of keys within a node
@@ -286,7 +296,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L1080](L1080.md): a hand-over hides a lost disk from `retire-node`
 - [L1081](L1081.md): a restart forgets which audit entries have no copy
 - [L1100](L1100.md): a later wrap takes an unmarked key from its SKIP slave
-- [L1200](L1200.md) (**limit**): a slave that drops a reply, and collects newer keys for a minute or up to a quota before it retries, loses that key
+- [L1200](L1200.md) (**open**): a slave that drops a reply, and collects newer keys for a minute or up to a quota before it retries, loses that key
 - [L1214](L1214.md): a busy node never copies its backlog of trail entries
 - [L1260](L1260.md): a disk that is lost in a blackout takes its last audit entries with it
 - [L1261](L1261.md): one change names only its first 10,000 enrolments
@@ -310,6 +320,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2271](L2271.md) (**limit**): an imported key is lost with all disks of its gateway and its slave's node
 - [L2273](L2273.md) (**limit**): a link discards its reserve when its witnesses restart together
 - [L2311](L2311.md) (**open**): audit entries are lost if a node with no standby and its recorder each lose a disk, however far apart
+- [L2405](L2405.md): the test that a relayed key outlives a move and its gateway's disk failed once
+- [L2410](L2410.md) (**open**): a key within a site that has no wrap yet gets none once its slave has moved
+- [L2411](L2411.md): a waiting key was missing from a copy of its node's files
+- [L2414](L2414.md): a full link seemed to draw a third of a device's key, where the manual says a fifth
+- [L2444](L2444.md) (**limit**): a key is lost if both of its nodes lose their disks before one has sent it to the other
+- [L2452](L2452.md) (**open**): at its master's limit, a slave whose call timed out loses that key
 - [L2562](L2562.md): after a dead connection, the Java client loses its last key in an `abort` or a crash
 - [L2565](L2565.md): the end of a reply is lost if its reader has half-closed, and stops reading for some minutes
 - [L2590](L2590.md): while the far device is down for seconds, a link draws and drops the near one's whole store, uncounted
@@ -431,6 +447,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1746](A1746.md): a stopped gateway retires with voids owed, after a `restrict`
 - [A1960](A1960.md): a machine whose key's token is away heard of no revocation, and served revoked applications over open connections
 - [A2200](A2200.md): a revoked application gets a key as a cut heals
+- [A2402](A2402.md): a revoked caller got a key as a cut healed, once, in CI
+- [A2408](A2408.md) (**open**): a revocation in a batch file, or under approvals, waits behind a large change
+- [A2442](A2442.md) (**open**): a node that is cut off goes on serving a revoked caller
 - [A2449](A2449.md): a slave abroad can collect a key again after its master's revocation
 - [A2592](A2592.md): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
 - [A2873](A2873.md): the Java client takes keys from servers whose certificates the Rust client refuses
@@ -602,7 +621,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W783](W783.md): nineteen places in the manual contradicted each other
 - [W786](W786.md): a retry gets a second key after `move`, after a minute across a gateway, or after `evacuate --stopped`
 - [W790](W790.md): after a restart, an ID with other bytes is called `relayed`, so the two ends differ
-- [W799](W799.md) (**limit**): a cut link raises no alarm while its reserve is full and its device's count stands still
+- [W799](W799.md) (**open**): a cut link raises no alarm while its reserve is full and its device's count stands still
 - [W900](W900.md): a clock that is behind for a moment makes the history seem to begin early
 - [W906](W906.md): a batch that was half collected under 0.3.0 gets a second set of keys
 - [W907](W907.md): after an old disk, a half-collected batch gets a second set of keys
@@ -667,6 +686,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2310](W2310.md) (**open**): a collected key can be recorded as `expired` if its slave's node then loses its disk
 - [W2320](W2320.md): the search sent a moved slave's call to a copy whose daemon would not admit it
 - [W2321](W2321.md): after `move --stopped`, a retry gets new keys if the home's recorder has lost its disk
+- [W2400](W2400.md) (**open**): a retry gets new keys after several disks are lost at once
+- [W2412](W2412.md) (**open**): a proxy that is killed just as it connects gives its program an orderly close
+- [W2413](W2413.md) (**open**): `doctor` can call a site fit whose rare stalls make rekeys late
+- [W2446](W2446.md) (**open**): another node's copies can push a node's own entries out of its audit trail
+- [W2448](W2448.md): calls that overlap on two connections may be answered out of order
+- [W2457](W2457.md) (**open**): a lone machine that was replaced as the manual says fails `audit verify`
 - [W2500](W2500.md): a master that moves away and back within 3 s of a refused call gets a lower ID
 - [W2501](W2501.md): after one old or lost disk, a retry gets a second key although the recorder has its token
 - [W2571](W2571.md): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
@@ -674,29 +699,38 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2600](W2600.md): a void of all is answered `voided` while all but the latest 1,024 keys can still be collected
 - [W2621](W2621.md) (**open**): `explain` says that nothing was wrong in a period when the pair was refused at a node that it has since left
 - [W2622](W2622.md) (**open**): an application whose certificate has expired gets no keys, and `explain`, `doctor` and `status` say that all is well
-- [W2623](W2623.md) (**open**): `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
+- [W2623](W2623.md): `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
 - [W2624](W2624.md): for a read-only bundle, a second `storage-key --no-wait` exits with 0 and makes no new key
 - [W2625](W2625.md): a restored directory has no Kubernetes manifests, and no later change writes them
 - [W2741](W2741.md) (**open**): in a pod, a node whose sync has failed is restarted on the same disk, and `status` is clean
 - [W2760](W2760.md) (**open**): `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
 - [W2761](W2761.md) (**open**): ten seconds of 401s page the operator nearly a minute after they have ended
-- [W2762](W2762.md) (**open**): after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
+- [W2762](W2762.md): after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
 - [W2763](W2763.md): a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
 - [W2851](W2851.md): a retry gets a second key after the new home's lifetime, while the first still waits
 - [W2854](W2854.md): W2501 also gives a second key to a retry within a site that has a recovery node
 - [W2855](W2855.md): W2500's falling ID also comes with far keepers, and with `evacuate --back`
 - [W2874](W2874.md): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
-- [W2876](W2876.md) (**open**): `node --check` and `doctor` pass a storage key that does not open the data
-- [W2878](W2878.md) (**open**): between a move's two proposals, a slave does collect new keys, against the manual
+- [W2876](W2876.md): `node --check` and `doctor` pass a storage key that does not open the data
+- [W2878](W2878.md): between a move's two proposals, a slave does collect new keys, against the manual
+- [W2890](W2890.md) (**open**): the dashboard's advice on which link to upgrade moves among links that are alike
+- [W2891](W2891.md) (**open**): a forecast can say that a site's key holds while its pair is refused for want of key
+- [W2892](W2892.md) (**open**): after a forced takeover, `report` can count too few keys, and state no doubt
+- [W2893](W2893.md): the timeline said that nothing was on record when filtered by `alice->bob`
+- [W2894](W2894.md) (**open**): after each takeover, more keys count as uncollected although every key was collected
+- [W2895](W2895.md): the timeline's rows were out of order after a takeover
+- [W2896](W2896.md): after the takeover that it had advised, the dashboard said to find who had restored the disk
+- [W2897](W2897.md): the dashboard cut off long advice and showed backticks, and a report was too wide for a phone
 - [W3020](W3020.md): after `move --stopped`, a retry gets a second key if its token came from a home that has been retired
 - [W3026](W3026.md): after a lost disk, a retry gets a second key if its slave has moved and the pair has been shielded
 - [W3044](W3044.md): a gateway's machine with no `gateway.toml` passes every check, and counts as cover
 - [W3061](W3061.md): after more than 256 collections at once, the Python client gives a replayed ID its key again, with no mark
+- [W3221](W3221.md): a machine can answer a call after it has been taken over from, if the call came before
 
 ## Replies that are lost
 
 - [C13](C13.md): a part of W11: both of a node's machines won the vote
-- [C17](C17.md) (**limit**): a slave that takes a whole reply, drops it and calls again on that connection loses the key, unless it sends an `Idempotency-Key`
+- [C17](C17.md) (**open**): a slave that takes a whole reply, drops it and calls again on that connection loses the key, unless it sends an `Idempotency-Key`
 
 ## Something stops or hangs
 
@@ -895,15 +929,24 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S1745](S1745.md): for three nested IPsec tunnels, `--check` prints subnets that differ at the two ends
 - [S1820](S1820.md): after an evacuation with a backlog, a site's machines took over from each other without end
 - [S1980](S1980.md): one peer can take all of a proxy's connections
-- [S2121](S2121.md): a node that stops during a call to its token crashes
+- [S2121](S2121.md) (**open**): a program that ends during an overdue call to its HSM can crash
 - [S2212](S2212.md): a pair within a site got no keys if its keepers were far and slow, and its recorder was near
 - [S2220](S2220.md): SIGTERM while the standby was held up stopped the site
 - [S2272](S2272.md) (**open**): tokens wait if a master's emptied former home and its new one's disk are lost
 - [S2300](S2300.md): a stream of changes can hold up `admin` for minutes in a large network
 - [S2415](S2415.md): when thousands of callers reconnect together, calls hang at the door
+- [S2416](S2416.md) (**open**): a large network on stalling hosts misses rekeys, and changes roles needlessly
 - [S2417](S2417.md) (**open**): one short stall of the standby, and then a kill, stops the site
 - [S2418](S2418.md) (**open**): a cut that reaches the partner first stops the site, even before the machine dies
+- [S2420](S2420.md) (**open**): far past capacity, a site with a standby answers late or not at all
+- [S2421](S2421.md) (**open**): a node's locked memory grows without end, unless it has the package's setting for its allocator
+- [S2422](S2422.md): a site gave no key for 3.4 s although every witness had answered
+- [S2423](S2423.md) (**open**): a retry is refused for good if its key has outlived two masks, its slave has moved, and its node loses its disk
 - [S2424](S2424.md) (**open**): a pair gets no keys after the faults have ended
+- [S2425](S2425.md) (**open**): with a million waiting keys, a restart takes about 5 s and a hand-over 300 ms
+- [S2426](S2426.md) (**open**): after a blackout, a node can refuse connections for over 2 s
+- [S2453](S2453.md) (**open**): calls with new tokens can be refused for a whole key lifetime after a blackout, or after `--stopped`
+- [S2454](S2454.md) (**open**): a gateway refuses every peer's key while most keepers of its register are down
 - [S2560](S2560.md): one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
 - [S2564](S2564.md): a full proxy with many services runs out of open files, and then stops for good
 - [S2566](S2566.md): the proxy never notices that a program's machine has gone, and defeats the other program's keepalive
@@ -911,7 +954,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2572](S2572.md): when the calling proxy stops, a target with unread input is never reset, and its write hangs
 - [S2594](S2594.md): after a peer's outage, a master that sends tokens gets `quota` for all its pairs until the refused calls' keys expire
 - [S2595](S2595.md): after a slow spell at the far gateway, all of a master's pairs stay stopped until keys that nobody was given expire
-- [S2599](S2599.md) (**open**): a slow device that keeps up with its link gives no key at all while it has a backlog
+- [S2599](S2599.md): a slow device that keeps up with its link gives no key at all while it has a backlog
 - [S2620](S2620.md): a `renew` that misses a machine with its key in an HSM blocks that machine's renewals, and every later change exits with 1
 - [S2626](S2626.md): `replace` exits with 0 but makes a bundle that cannot start, if `node.toml` names the machine's key by a URI
 - [S2627](S2627.md): two machines that run `storage-key --wrap` at once can leave one, which exited with 0, unable to open its data
@@ -919,20 +962,29 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2650](S2650.md): a recovery node is accepted for a site that can never be recovered, and nothing says so
 - [S2700](S2700.md) (**open**): calls hang for seconds in a takeover by a machine that restarted 3 s before
 - [S2730](S2730.md): the disruption budget lets a site's second machine be evicted while its first has no pod
-- [S2731](S2731.md) (**open**): eight calls that an outage has left waiting keep a machine from its token after that is back
-- [S2732](S2732.md) (**open**): after one failed `C_Finalize`, a machine never initialises its token's module again
+- [S2731](S2731.md): eight calls that an outage has left waiting keep a machine from its token after that is back
+- [S2732](S2732.md): after one failed `C_Finalize`, a machine never initialises its token's module again
 - [S2733](S2733.md) (**open**): a machine whose token takes 400 ms or more for a signature does not rejoin after a restart
 - [S2735](S2735.md): a removed machine's pod stays in the cluster and spends the disruption budget, so no other pod can be evicted
-- [S2736](S2736.md): each command leaves its session open in the token, so a shell loop uses up a small HSM's sessions
-- [S2738](S2738.md) (**open**): a Python client with a wrong key label ends its program's own sessions with the token
-- [S2739](S2739.md) (**open**): the package's upgrade fails if a tunnel agent's PIN is a systemd credential
+- [S2736](S2736.md) (**open**): a program that uses our client libraries leaves its session open in the token as it ends
+- [S2738](S2738.md): a Python client with a wrong key label ends its program's own sessions with the token
+- [S2739](S2739.md): the package's upgrade fails if a tunnel agent's PIN is a systemd credential
 - [S2740](S2740.md) (**open**): after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
 - [S2821](S2821.md): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
 - [S2822](S2822.md): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
+- [S3000](S3000.md) (**open**): once a backlog has filled a site's recorders, its calls with tokens stop for good
+- [S3001](S3001.md) (**open**): a hub's backlog kills the relay that becomes its recorder
+- [S3002](S3002.md) (**open**): waiting keys fill a node's disk, and the manual's remedy does not start it again
+- [S3003](S3003.md) (**open**): short stalls keep a busy site from ever being covered, and each one lengthens the wait
 - [S3041](S3041.md) (**open**): an IPsec tunnel that is taken out of the file drops its subnets' traffic until strongSwan is reloaded
 - [S3043](S3043.md): after another copy renews a node that is down, this copy can send that node no settings
 - [S3046](S3046.md): a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
 - [S3065](S3065.md): callers that have ended keep their seats at the called proxy, which can then refuse every connection for good
+- [S3075](S3075.md): the new alarm `no-recovery` makes an upgraded machine unreadable to 0.5.0's commands, and the roll never ends
+- [S3090](S3090.md): a standby that is stopped during its copy cannot go back to 0.5.0, which exits with "stored record is damaged"
+- [S3091](S3091.md) (**open**): a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
+- [S3093](S3093.md): while a peer is silent, a master that sends tokens has no bound on its keys, which grow for a whole lifetime
+- [S3220](S3220.md) (**open**): after a lost disk, keys are sent again at no more than 40 kB a second
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1049,14 +1101,23 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1400](P1400.md): a planned hand-over stopped pairs within a site that use tokens
 - [P1542](P1542.md): a local shortage left its worst pair of sites just under 80% of a fair share
 - [P2040](P2040.md) (**open**): a cut that spreads from peer to peer can cost a covered site a rekey
-- [P2201](P2201.md) (**open**): past its capacity, a gateway serves few rekeys in time
+- [P2201](P2201.md): past its capacity, a gateway serves few rekeys in time
 - [P2213](P2213.md) (**open**): with slow disks, takeovers at several sites can be followed by a false shortage
 - [P2250](P2250.md): an heir waited for the hung disk that its partner had given way for
+- [P2428](P2428.md) (**open**): far past capacity, refusals take the machine from callers that ignore its hints
 - [P2430](P2430.md) (**open**): at 70% of the peak, a takeover is found late, its heir is busy with chores, and callers do not come
 - [P2431](P2431.md) (**open**): an heir needs about 12 round trips for its first key of a near stock
 - [P2432](P2432.md) (**open**): a paused hub's long refusals could not be staged
-- [P2433](P2433.md) (**open**): clients stay with the standby, and ask an heir too late
+- [P2433](P2433.md): clients stayed with the standby, and asked an heir too late
+- [P2434](P2434.md) (**open**): a long audit missed rekeys after a pause, and after two empty disks
 - [P2435](P2435.md) (**open**): at 70% of the peak, a stall of 60 to 150 ms costs thousands of rekeys
+- [P2437](P2437.md): a stream of revocations that went ahead cost every machine 11 ms for each
+- [P2438](P2438.md) (**open**): on links that hold under 10 s of key, each call waits for a shipment of its own, and a busy network can miss rekeys
+- [P2439](P2439.md) (**open**): a pair's first call across a wide mainland can get `warming_up`
+- [P2440](P2440.md) (**open**): behind a proxy that resets its connections, a master gets about 27 keys a second
+- [P2447](P2447.md) (**open**): keys are issued for up to 3 s after the slave's node has died in silence
+- [P2455](P2455.md) (**open**): while a revocation crosses a healed cut, pairs that it does not name get `catching_up`
+- [P2456](P2456.md) (**open**): a node whose recorder is far and slow refuses each call once
 - [P2502](P2502.md): after a recovery and a move, a retry for a key within the lost site gets only `catching_up`
 - [P2561](P2561.md): new connections are reset, not kept waiting, while only the called proxy lacks a key
 - [P2563](P2563.md): one dead handshake shuts the Java client out of a healthy node for 10 s
@@ -1070,7 +1131,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2628](P2628.md) (**open**): while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
 - [P2630](P2630.md) (**open**): a machine whose token is away passes `/servingz`, so the balancer sends it every new connection and each one fails
 - [P2670](P2670.md): the project's client asks an overloaded node seven times in a second, so an overload serves almost no normal pair
-- [P2734](P2734.md): when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
+- [P2734](P2734.md) (**open**): when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
 - [P2737](P2737.md) (**open**): three common kinds of key in a token are refused, with only a PKCS#11 code
 - [P2790](P2790.md) (**open**): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
 - [P2791](P2791.md) (**open**): refusals go on for up to 40 s after a rush, on steady links with 12% to spare
@@ -1079,9 +1140,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2794](P2794.md) (**open**): altering frames on two links by turns stops a site, although one is always clean
 - [P2795](P2795.md) (**open**): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
 - [P2796](P2796.md) (**open**): bulk is refused at 90% of the bound, although every link holds two minutes of key
+- [P2797](P2797.md) (**open**): on an overloaded grid, some flows of bulk get far less than their fair share
 - [P2820](P2820.md): when a backlog is revoked or expires at once, all other pairs at its site stop for seconds
 - [P2823](P2823.md): a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
-- [P2877](P2877.md) (**open**): a wrapped `second-mask.key` in the directory makes its node refuse each change of the map
+- [P2877](P2877.md): a wrapped `second-mask.key` in the directory makes its node refuse each change of the map
 - [P3004](P3004.md): slaves that collect a backlog fill their site's line, and a critical pair is refused
 - [P3022](P3022.md): a dead key gets `catching_up` for good if its ID is from the master's recovery node
 - [P3025](P3025.md): a moved master's retry waits for the slave's dead site, although the key's source is running
@@ -1109,7 +1171,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T530](T530.md): two of the audit's probes failed on a sound network
 - [T531](T531.md): the audit's second copy could be torn
 - [T560](T560.md): the search takes two kinds of timely refusal for a hang
-- [T780](T780.md) (**open**): one known issue has only a test that passes whether or not the bug shows
+- [T780](T780.md) (**open**): some known issues have only tests that pass whether or not the bug shows
 - [T781](T781.md): the fault search excuses too much
 - [T782](T782.md): some tests on real processes passed a needless refusal
 - [T1225](T1225.md): a SKIP drill reports every key as a mismatch
