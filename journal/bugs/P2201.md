@@ -29,6 +29,6 @@ A pair may have 1,024 under way, each with a connection for every errand, and on
 
 **What failed.** Steering by the mean time went on refusing bursts below capacity after an overload.
 
-**Cost.** In virtual time, a peer whose time grew from 1 to 300 ms over 0.6 s cost some refusals, fewer than 1.5 s of calls, before the bound was dropped. Guarantees are not considered. At six times capacity the first 1.7 s is still late, since a queue takes 0.4 s to show. Several sites that share one gateway were not tried.
+**Cost.** In virtual time, a peer whose time grew from 1 to 300 ms over 0.6 s cost some refusals, fewer than 1.5 s of calls, before the bound was dropped. Guarantees are not considered. At six times capacity the first 1.7 s is still late, since a queue takes 0.4 s to show. When a far network suddenly had a tenth of its CPU, the bound did not always begin within 2 s, and calls got `peer_unreachable` as before. Several sites that share one gateway were not tried.
 
-**Tests.** Those in `crates/site/node/src/key_service/exports.rs`. The script that showed it by timing was deleted.
+**Tests.** Those in `crates/site/node/src/key_service/exports.rs`. `bugs/cases/p2201_gateway_past_capacity.py` shows the refusals on real processes. It replaces a script that showed the bug only by timing, and not in every run of 0.5.0.

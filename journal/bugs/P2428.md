@@ -18,6 +18,8 @@ With standbys, callers ask the other machine after 50 ms, which doubles a peak's
 | 20,000 offered by our clients, with standbys | 5,581; 4,666; 6,755 | 5,236; 4,046; 6,531; 5,898 |
 | There, calls over 200 ms | 2.1%; 0.5%; 0.5% | **3.4%; 5.3%; 2.5%; 4.3%** |
 
+`bench overload --idempotent` served 71% of a capacity of 13,009 in one run, with no late call, and was normal after 1.4 s.
+
 The nodes had two cores, on a host whose speed drifted twofold. The fourth row is that noise. On one core, at five times capacity or more, callers that ignore the hint were served 2% and 3% of it.
 
 **A lead on the last row.** Clients now make conditional tries at the other machine ([P2433](P2433.md)), which no budget limits, and a starved standby can take its partner for silent. The median share of late calls was 3.6% in 14 runs with those tries, and 0.4% in 12 without. The ranges overlap.

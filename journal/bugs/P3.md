@@ -12,5 +12,6 @@ A slave that keeps guessing at IDs is held back with `rate_limit`.
 
 **Still open.** Callers give up after a second, so at 900 ms it is refused with `catching_up` all the same, and its key stays. A reply also waits for both disks ([L31](L31.md)), which takes a starved site several turns, and a commit that takes a second counts as a hung disk.
 With both machines running for 1 ms in 240, 250 of 320 calls were served, 59 got `catching_up` and 11 `overloaded`.
+In a later run with 1 ms in 120, 202 were served, 92 got `catching_up` and 26 `overloaded`.
 
 **Test.** `a_starved_site_serves_its_slaves_late_and_refuses_only_masters` in `scripted/starving.rs`, `a_reply_that_is_still_under_way_…` in `scripted/delivery/quota.rs`, and `past_the_limit_a_master_is_refused_and_a_slave_is_not` in `crates/site/node/src/engine/calls.rs`. `bugs/cases/p3_dec_keys_overloaded.py` pauses a machine in a commit, which must show `overloaded`. Its other script starves a whole site, and shows it by timing.

@@ -14,4 +14,4 @@ It is then a flood once a caller has waited 2 s, and newcomers still number thre
 
 **Cost.** A burst within 5 s of a flood is treated as part of it. Not timed alone.
 
-**Tests.** `a_lasting_flood_is_turned_away_promptly_…` and `nobody_in_a_crowd_waits_long_…` in `crates/site/https/src/turns.rs`. Both scripts that showed the first seconds held after the fix, and were deleted.
+**Tests.** `a_lasting_flood_is_turned_away_promptly_…` and `nobody_in_a_crowd_waits_long_…` in `crates/site/https/src/turns.rs`. Both scripts that showed the first seconds held after the fix. `bugs/cases/p460_handshake_flood.py` now looks for the alert on a real process, and needs no timing.

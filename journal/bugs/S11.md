@@ -25,6 +25,8 @@ Even refusals, nearly all of which never reach the engine, took up to 1 s as the
 
 **Fixed in part.** A machine takes its partner's [pulse](../decisions/pulse.md) before it gives up on it. That ends the takeovers for a long turn, or a queue for the cores that the pulse's thread gets through. It does nothing for the hangs.
 
+**After the door's fix,** one run of each script had 268 of 928 calls hang at the starved site, for up to 3.6 s, and 10 listed violations in the drill. Nothing new was tried.
+
 **Reconnection.** With standbys on two cores, `bench reconnect` still hangs some hundreds of calls: see [S2415](S2415.md).
 
 **Test.** `bugs/cases/s11_too_few_cores.py`, whose drill shows it by timing, and whose site with almost no CPU must show it. They look for calls that hang, and do not count takeovers.

@@ -26,6 +26,9 @@
 
 Runs alternated on a host with a load of 80 to 140, whose speed drifted by half. The generator had four cores. The five hung calls were `dec_keys`, and were not traced.
 
+`keybraid bench reconnect` itself had no hang in four later runs, two of them with tokens. Connected pairs missed 0, 11, 416 and 0 there, against 1,082 and 0 on 0.5.0. Service was normal after 3.4, 7.4, 7.1 and 3.4 s, against 4.3 and 3.2, so **it is no quicker, and in two runs was slower.**
+`bench storm` was normal after 2.1, 5.7, 1.0, 1.7 and 3.2 s, against 2.1, 1.0, 1.5 and 3.8.
+
 **What is left.** With standbys, six machines share those two cores and the load nearly fills them by itself. Calls still hang there, with the generator 0.5 to 0.9 s behind. That is [S11](S11.md).
 
 **Cost.** A burst of more than 400 callers that never retry now fails in part, where it waited, if the machine cannot shake hands with them in 0.4 s. For 5 s after that, any caller from those addresses is turned away after 0.4 s.
