@@ -124,6 +124,7 @@ impl Node {
         let own_mask = common.ledger.renewal.at_heirs.get(&recovery.node).copied();
         common.estates.on_whole(recovery);
         common.estates.store_ties(&mut self.env, recovery.node, own_mask);
+        common.stays.note_whole_estates(&mut self.env, &common.estates);
         self.progress = true;
     }
 }
