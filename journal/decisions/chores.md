@@ -24,6 +24,8 @@ These options were weighed on paper, and only the chosen one was built.
 | Naming strays | Once in a session, and again after 5 ms for each stray, between 5 s and 10 minutes |
 | Partings, and visits | In rounds, of which the next begins only after the last part has gone |
 
+Finding the keys that are due is no chore, since it sends nothing. At first it was, and a backlog then kept other keys past their lifetime ([K3094](../bugs/K3094.md)).
+
 A deletion can be postponed because a successor already bears a stale deed: a new session leaves the old ones in place until its copy has ended. One that stands for an unsent change is not postponed, nor is that of any other fact.
 
 Comparisons, deposits, lost keys and the copies for a recorder or a standby had acknowledged windows of their own. Calls can wait for them, so they stay as they were. The tests cover them with a lost disk and a new standby.
@@ -42,6 +44,7 @@ These are the tests in `backlogs/bystanders.rs` with a larger `BACKLOG_BATCHES`,
 
 ## What is left
 
+- A destination serves the last keys of an expired backlog until it is told of them ([K3220](../bugs/K3220.md)).
 - Many sources may name strays to one home at once. Each has one part in flight, so a hundred of them queue 400 kB on its line.
 - When a slave moves a second time, its last home deletes all of its strays in one turn.
 - A recovery node asks for the fates of 4,096 inherited keys at a time, once a second. That is 70 kB.

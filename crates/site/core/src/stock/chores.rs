@@ -10,6 +10,7 @@ impl Stocks {
     /// Takes a step if one is due. Call it before the stocks run, since they send its parts.
     pub(super) fn do_chores(&mut self, env: &mut Env) {
         self.common.ledger.commit_in_parts(env);
+        self.common.ledger.scan(env);
         if !self.has_chores(env) {
             return;
         }

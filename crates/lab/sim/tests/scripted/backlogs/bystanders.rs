@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{ForwardingMessage, Message};
 use keybraid_core::{Denied, MILLISECOND, Micros, NodeId, Revocations, SECOND, Served};
 use keybraid_model::{Conditions, Place};
@@ -13,6 +14,7 @@ use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 use super::with_token;
 use crate::moves::relocate;
 use crate::net::*;
+use crate::recovery::estates::set_lifetime;
 
 struct Backlog {
     net: Net,
@@ -28,6 +30,10 @@ impl Backlog {
     /// The pair's master takes the keys under tokens. If they `are_read`, so does its slave.
     fn of(pair: &Pair, are_read: bool, prepare: impl FnOnce(&mut Net)) -> Self {
         let batches = std::env::var("BACKLOG_BATCHES").map_or(250, |it| it.parse::<u64>().unwrap());
+        Self::of_size(batches, pair, are_read, prepare)
+    }
+
+    fn of_size(batches: u64, pair: &Pair, are_read: bool, prepare: impl FnOnce(&mut Net)) -> Self {
         let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 4000.0))));
         for node in EVERY_NODE {
             net.world().reconfigure(node, |config| {
@@ -136,6 +142,64 @@ fn a_peer_that_was_cut_off_through_a_revocation_is_not_flooded_as_it_returns() {
     backlog.watch(backlog.patience);
     backlog.bystanders.push(Pair::new(7, A, B));
     backlog.watch_until_erased(backlog.patience);
+}
+
+/// Collects one of the keys at a time, until it is told that they are gone. Returns when it last asked and was served.
+#[track_caller]
+fn last_served(net: &mut Net, pair: &Pair, keys: &Served) -> Option<Micros> {
+    let mut last = None;
+    for key in keys.keys.iter().rev() {
+        let (asked_at, one) = (net.now(), Served { keys: vec![key.clone()], ..Served::default() });
+        match net.collect(pair, &one) {
+            Ok(_) => last = Some(asked_at),
+            Err(Denied::NotFound) => return last,
+            Err(_) => {}
+        }
+        net.wait(200 * MILLISECOND);
+    }
+    panic!("the keys never ended");
+}
+
+/// K3094. Between sites only the source knows a key's age, so the slave's node must be told in time.
+#[test]
+fn no_key_outlives_its_lifetime_behind_a_revoked_backlog() {
+    for (slave_node, leeway) in [(A, 0), (B, 1500 * MILLISECOND)] {
+        let (bulky, pair) =
+            (Pair::new(0, A, slave_node), Pair::new(1, A, slave_node).with(|it| it.count = 128));
+        let mut backlog = Backlog::of_size(750, &bulky, false, |_| {});
+        backlog.slow_lines(0.0);
+        set_lifetime(&mut backlog.net, &EVERY_NODE, 10);
+        backlog.net.wait(SECOND);
+        let keys = backlog.net.ask(&pair).unwrap();
+        let ends_at = backlog.net.now() + 10 * SECOND;
+        backlog.net.wait(9 * SECOND);
+        backlog.revoke(&bulky);
+        let last = last_served(&mut backlog.net, &pair, &keys).expect("the keys wait");
+        assert!(last < ends_at + leeway, "a key was served {} ms late", (last - ends_at) / MILLISECOND);
+    }
+}
+
+/// Lets a backlog expire at once, and returns whether its slave can have the last keys two seconds later.
+fn is_served_late(pair: &Pair) -> bool {
+    let mut backlog = Backlog::of(pair, false, |net| set_lifetime(net, &EVERY_NODE, 30));
+    backlog.net.restart(&[A], DiskFate::Kept);
+    let ends_at = backlog.net.now() + 30 * SECOND;
+    backlog.net.wait(15 * SECOND);
+    backlog.slow_lines(0.0);
+    backlog.net.wait(ends_at + 2 * SECOND - backlog.net.now());
+    last_served(&mut backlog.net, pair, &backlog.samples[1]).is_some()
+}
+
+/// K3094.
+#[test]
+fn nor_do_the_last_keys_of_a_backlog_within_a_site() {
+    assert!(!is_served_late(&Pair::new(0, A, A)));
+}
+
+#[test]
+fn nor_would_those_of_a_backlog_between_sites() {
+    let is_late = is_served_late(&Pair::a_to_b());
+    open_bug("K3220", "served late", || assert!(!is_late, "its last keys were served late"));
 }
 
 /// A restart gives the keys one age.

@@ -100,21 +100,31 @@ impl Accounts {
 
 impl Ledger {
     /// For a key that is withdrawn, and due to end. Returns whether it must wait for other nodes.
-    pub(super) fn begin_withdrawal(&mut self, env: &Env, place @ (stock, untagged): Place) -> bool {
+    pub(super) fn begin_withdrawal(&mut self, env: &Env, place @ (stock, _): Place) -> bool {
+        if !self.is_master_elsewhere(env, place) {
+            return false;
+        }
+        let untold = if stock.destination == env.me() { self.pads_of(place) } else { vec![place] };
+        self.withdrawals.begin(env, place, untold);
+        true
+    }
+
+    fn is_master_elsewhere(&self, env: &Env, place @ (stock, untagged): Place) -> bool {
         let moves = &env.config.moves;
         let is_elsewhere = |master: &str| {
             moves.refuges.recovery_of(master).is_some()
                 || moves.home(master).is_some_and(|home| home != env.me())
         };
         let issued = self.get(stock, untagged).and_then(|held| held.stored.issued.as_ref());
-        if !issued.is_some_and(|issued| is_elsewhere(&issued.master))
-            && !self.may_have_token_elsewhere(env, place)
-        {
-            return false;
-        }
-        let untold = if stock.destination == env.me() { self.pads_of(place) } else { vec![place] };
-        self.withdrawals.begin(env, place, untold);
-        true
+        issued.is_some_and(|issued| is_elsewhere(&issued.master)) || self.may_have_token_elsewhere(env, place)
+    }
+
+    /// Whether another node may just have given the key to a retry, so that its slave must be served until it ends.
+    pub(super) fn may_be_on_offer_elsewhere(&self, env: &Env, place @ (stock, untagged): Place) -> bool {
+        let Some(held) = self.get(stock, untagged).filter(|_| stock.source == env.me()) else { return false };
+        (held.stored.call().is_some() || self.may_have_token_elsewhere(env, place))
+            && !held.stored.stage.may_be_delivered()
+            && self.is_master_elsewhere(env, place)
     }
 
     /// Whether a recovery node may have a token for this key that only the recorder [had received](crate::commit_order).
