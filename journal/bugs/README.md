@@ -130,7 +130,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3045](K3045.md): one byte that is not UTF-8 in WireGuard's file stops the agent from barring an unsafe layout
 - [K3063](K3063.md): after one cancelled collection, Python's `close` leaves other keys to be collected again
 - [K3092](K3092.md) (**open**): `storage-key` and `renew` still move a linked key from its device to beside the data
+- [K3094](K3094.md): while a backlog is being erased, another pair's keys are served half a minute past their lifetime
 - [K3201](K3201.md) (**open**): after a site is lost with no recovery, a key that was read there under a token can go to another call
+- [K3220](K3220.md) (**open**): the last keys of a backlog between sites can be collected past their lifetime
 
 ## Saved data is lost
 
@@ -454,6 +456,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A2592](A2592.md): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
 - [A2873](A2873.md): the Java client takes keys from servers whose certificates the Rust client refuses
 - [A3047](A3047.md): `revoke` waits in silence while `approve` asks its question, or `export` is in a pager
+- [A3095](A3095.md) (**open**): `revoke` still waits while `apply --dry-run` is in a pager
 
 ## Wrong answers
 
@@ -981,6 +984,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3046](S3046.md): a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
 - [S3065](S3065.md): callers that have ended keep their seats at the called proxy, which can then refuse every connection for good
 - [S3075](S3075.md): the new alarm `no-recovery` makes an upgraded machine unreadable to 0.5.0's commands, and the roll never ends
+- [S3076](S3076.md): `evacuate --stopped` stops a recovered master's tokens for an hour, although its recovery node has them all
 - [S3090](S3090.md): a standby that is stopped during its copy cannot go back to 0.5.0, which exits with "stored record is damaged"
 - [S3091](S3091.md) (**open**): a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
 - [S3093](S3093.md): while a peer is silent, a master that sends tokens has no bound on its keys, which grow for a whole lifetime
@@ -1148,6 +1152,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3022](P3022.md): a dead key gets `catching_up` for good if its ID is from the master's recovery node
 - [P3025](P3025.md): a moved master's retry waits for the slave's dead site, although the key's source is running
 - [P3062](P3062.md): under a CA with name constraints, the Java client refuses good certificates that 0.5.0 took
+- [P3096](P3096.md) (**open**): a full quota abroad is still called `peer_unreachable`, from the seventeenth refusal
 - [P3200](P3200.md) (**open**): a retry away from its slave's home waits, if one keeper of a lost site's key never got its deposit
 
 ## Checks that judge wrongly
