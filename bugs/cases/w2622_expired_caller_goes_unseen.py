@@ -17,7 +17,7 @@ from bugs.rig import (
 from bugs.rig.operators import lasting
 
 
-@bug("W2622", "open", "explain exits with 0", "doctor exits with 0", "status exits with 0", seconds=45)
+@bug("W2622", "open", "status exits with 0", seconds=45)
 def certificate_runs_out(control: bool) -> Faults:
     """The control shuts Alice out by `revoke-cert` instead, which all three commands show."""
     with deploy(small()) as net:

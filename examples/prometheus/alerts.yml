@@ -123,7 +123,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: An enrolled application keeps getting 401 at {{ $labels.node }}
+          summary: An enrolled application keeps being turned away at {{ $labels.node }}
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#an-application-is-shut-out
       # These can clear by themselves within seconds, and someone should still look. An empty disk, as after
       # `admin replace`, is no copy of anything.

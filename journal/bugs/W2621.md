@@ -1,7 +1,5 @@
 # W2621: `explain` says that nothing was wrong in a period when the pair was refused at a node that it has since left
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** DIA1 and DIA2: it names why a pair is refused, and exits with 1 for a cause or for what it could not see.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `explain` in `crates/operator/dashboard/src/explain/mod.rs` asks `whereabouts` where the pair lives now. It takes timings, history and statuses only from those two nodes, whatever the period.
 
-**Fix.** Ask the former homes too, which the enrolment lists in `moved_from`. At least, add a line to `unknown` for each former home that was not asked.
+**Fix.** A node's answer about a pair's whereabouts also lists each one's former homes, by a move or a recovery. `explain` asks those for the pair's refusals and slow calls in the period (`explain/former.rs`), and lists one that is silent as unknown.
 
-**Elsewhere.** By reading, the same follows a slave's move, `evacuate`, and `evacuate --back` after a recovery.
+**Cost.** No record says when an application moved. So while a former home is silent and not retired, `explain` exits with 1 for any period. Release 0.5.0's nodes list no former homes. If the former home is the other one's present home, its refusals are found, but are put down to the caller's present site.
 
-**Test.** `bugs/cases/w2621_explain_forgets_a_former_home.py`.
+**Test.** `refusals_at_a_former_home_are_found`, in `crates/keybraid/tests/processes/explain.rs`.

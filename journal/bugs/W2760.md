@@ -1,7 +1,5 @@
 # W2760: `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
 
-**Known issue.** No fix has landed.
-
 **Found by** a model doing a settlement house's work.
 
 **Promise.** DIA1: it names why a pair is refused, where, and what mends it.
@@ -18,8 +16,8 @@
 
 **Cause, traced.** `refusals` in `crates/operator/dashboard/src/explain/refusals.rs` gives one text for every `Refusal::CatchingUp`. `diagnosis/mod.rs` does the same for `Stage::Recovery`.
 
-**Fix.** Look for a stay with no `ceiling` first, as `crates/operator/cluster/src/drift.rs` does. Else word the cause as unknown.
+**Fix.** A node's answer about a pair's whereabouts also says whether each has a stay with no ceiling. `explain` then names the move, and the approval or `sync` that ends it. Other refusals with `catching_up` are put down to catching up, with examples, and waits in the `recovery` stage have words of their own.
 
-**Elsewhere.** By reading, each other source of `catching_up`: a move off a silent node, awaited tokens, missing revocations, a missing mask.
+**Cost.** None. A move has the `cause` `forbidden`, so that no new word is added.
 
-**Test.** `bugs/cases/w2760_unfinished_move_is_blamed_on_a_takeover.py`.
+**Test.** `an_unfinished_move_is_named`, in `crates/keybraid/tests/processes/explain.rs`.

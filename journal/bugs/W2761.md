@@ -1,7 +1,5 @@
 # W2761: ten seconds of 401s page the operator nearly a minute after they have ended
 
-**Known issue.** No fix has landed.
-
 **Found by** a model doing a settlement house's work.
 
 **Promise.** TRL34, and `docs/monitoring.md`: `KeybraidShutOut` is for an application that "keeps getting 401".
@@ -18,6 +16,8 @@
 
 **Cause, traced.** `ShutOutCallers::report` in `crates/site/node/src/key_service/shut_out.rs` lists a caller for 60 s after its last 401. That is as long as the rule's `for: 1m` in `examples/prometheus/alerts.yml`, so the wait filters out almost nothing.
 
-**Fix.** Count a caller in the metric only while its last 401 is recent, as `refused.rs` does for pairs, or only once its 401s span a minute. Add such a case to `alerts.test.yml`.
+**Fix.** The metric counts a caller only until its next call is overdue: 10 s beyond its longest pause so far. So ten seconds of 401s count for twenty, and a caller that tries every 45 s counts throughout. `status` still lists it for a minute.
 
-**Test.** `bugs/cases/w2761_page_for_a_401_that_has_ended.py`.
+**Cost.** A spell of over 50 s still pages for up to 10 s after its end, or longer if its calls were far apart.
+
+**Test.** `a_spell_goes_on_only_until_the_next_call_is_overdue`, in `crates/site/node/src/key_service/shut_out.rs`.

@@ -22,6 +22,7 @@ mod devices;
 mod drills;
 mod editions;
 mod exit_codes;
+mod explain;
 mod gateway;
 mod guarantees;
 mod harness;

@@ -223,6 +223,6 @@ async fn an_application_that_calls_its_old_node_shows_in_status_and_pages() {
     watched.until(&[r#"keybraid_shut_out_applications{instance="west",} 1"#]).await;
     let status = watched.net.run("status --seconds 1");
     assert!(status.code == Some(1) && status.stdout.contains("alice is refused with 401"), "{status:?}");
-    let summary = "An enrolled application keeps getting 401 at west";
+    let summary = "An enrolled application keeps being turned away at west";
     watched.pages(&[("KeybraidShutOut", &[("node", "west")], summary, "an-application-is-shut-out")]);
 }

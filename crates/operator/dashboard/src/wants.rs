@@ -63,13 +63,14 @@ impl GoingWithout {
             detail: String::new(),
             place: Place::Node { node: node.name.clone() },
         });
-        let shut_out = refused.shut_out.iter().map(|ShutOut { application, node, why, ago_s }| Want {
-            who: format!("{application} at {}", name(*node)),
-            why: "gets 401",
-            others: Vec::new(),
-            detail: format!("{why} · {ago_s:.0} s ago"),
-            place: Place::Node { node: name(*node).into() },
-        });
+        let shut_out =
+            refused.shut_out.iter().map(|it @ ShutOut { application, node, why, ago_s, .. }| Want {
+                who: format!("{application} at {}", name(*node)),
+                why: if it.has_expired() { "fails the handshake" } else { "gets 401" },
+                others: Vec::new(),
+                detail: format!("{why} · {ago_s:.0} s ago"),
+                place: Place::Node { node: name(*node).into() },
+            });
         let pairs =
             refused.groups.iter().map(|group @ &RefusedGroup { nodes: [from, to], priority, .. }| Want {
                 who: match group.pairs {
@@ -144,7 +145,8 @@ fn of_pairs(RefusedPairs { pairs, groups, .. }: &RefusedPairs) -> Option<String>
 }
 
 fn of_shut_out(all: &[ShutOut]) -> Option<String> {
-    Some(format!("{} refused with 401", subject(&all.first()?.application, all.len(), "more application")))
+    let how = if all.iter().any(ShutOut::has_expired) { "shut out" } else { "refused with 401" };
+    Some(format!("{} {how}", subject(&all.first()?.application, all.len(), "more application")))
 }
 
 fn subject(first: &str, all: usize, noun: &str) -> String {

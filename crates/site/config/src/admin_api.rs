@@ -143,6 +143,11 @@ pub struct Whereabouts {
     /// Where each is served now, if it is enrolled.
     pub nodes: [Option<NodeId>; 2],
     pub may_pair: bool,
+    #[serde(default)]
+    pub former_homes: [BTreeSet<NodeId>; 2],
+    /// Whether each has a move that is unfinished.
+    #[serde(default)]
+    pub is_moving: [bool; 2],
 }
 
 /// What would go with a machine.
@@ -301,7 +306,7 @@ pub struct RefusedPairs {
     pub is_overloaded: bool,
 }
 
-/// An enrolled application that keeps getting 401.
+/// An enrolled application that keeps getting 401, or showing an expired certificate.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShutOut {
     pub application: AppName,
@@ -309,6 +314,18 @@ pub struct ShutOut {
     pub node: NodeId,
     pub why: String,
     pub ago_s: f64,
+    /// Its next call is not yet overdue. Only the node's own metrics need this.
+    #[serde(skip)]
+    pub goes_on: bool,
+}
+
+impl ShutOut {
+    /// How `why` begins for a caller that fails the handshake, and so gets no 401.
+    pub const EXPIRED: &str = "its certificate has expired";
+
+    pub fn has_expired(&self) -> bool {
+        self.why.starts_with(Self::EXPIRED)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

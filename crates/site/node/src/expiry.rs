@@ -7,10 +7,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keybraid_config::Loaded;
+use keybraid_config::admin_api::ShutOut;
+use keybraid_core::AppName;
 use keybraid_https::Server;
-use keybraid_tls::{Identity, Role, now_unix_s};
+use keybraid_tls::{Identity, Role, date, now_unix_s};
+use tokio_rustls::rustls::{CertificateError, Error as TlsError};
 
 use crate::current::Current;
+use crate::key_service::KeyService;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a handshake may take, during which a connection is in no list.
@@ -71,6 +75,8 @@ pub struct DueCallers {
     callers: Mutex<Callers>,
     /// Spares every request the lock, which the threads would otherwise pass between them.
     has_any: AtomicBool,
+    /// When the certificates ended that have failed a handshake for their age, since the last sweep.
+    refused_ends: Mutex<BTreeSet<i64>>,
 }
 
 impl DueCallers {
@@ -91,6 +97,32 @@ impl DueCallers {
             }
             self.has_any.store(!due.is_empty(), Ordering::Relaxed);
         }
+    }
+
+    pub fn note_failed_handshake(&self, cause: &std::io::Error) {
+        if let Some(TlsError::InvalidCertificate(CertificateError::ExpiredContext { not_after, .. })) =
+            cause.get_ref().and_then(|inner| inner.downcast_ref())
+        {
+            self.refused_ends.lock().expect("never poisoned").insert(not_after.as_secs() as i64);
+        }
+    }
+
+    /// The applications that those handshakes seem to be from. A failed handshake proves no name, so they are sought
+    /// among callers that were let in with a certificate that ended in the same second, and have shown no other.
+    fn take_expired(&self, config: &Loaded, now: i64) -> Vec<(AppName, String)> {
+        let ends = std::mem::take(&mut *self.refused_ends.lock().expect("never poisoned"));
+        if ends.is_empty() {
+            return Vec::new();
+        }
+        let mut callers = self.callers.lock().expect("never poisoned");
+        let expired = callers.values_mut().filter(|due| due.is_in_use(now)).filter_map(|due| {
+            let ended = due.caller.chain().iter().find(|it| ends.contains(&it.not_after_unix_s))?;
+            let name = config.admit_application(&due.caller).ok()?;
+            let why = format!("{}: {ended} ended on {}", ShutOut::EXPIRED, date(ended.not_after_unix_s));
+            due.seen_unix_s = now;
+            Some((name, why))
+        });
+        expired.collect()
     }
 
     /// A line for each certificate in use that expires soon: the node's own, a CA's or a caller's.
@@ -121,13 +153,14 @@ impl DueCallers {
         lines.into_iter().chain(more).collect()
     }
 
-    /// Closes the connections of callers whose certificates run out, and logs the warnings.
-    pub async fn watch(self: Arc<Self>, server: Server, config: Current) {
+    /// Closes the connections of callers whose certificates run out, names those that keep trying, and logs the warnings.
+    pub async fn watch(self: Arc<Self>, server: Server, keys: Arc<KeyService>, config: Current) {
         let (mut sweeps, mut log_at) = (Sweeps::start(), 0);
         loop {
             let (since, now) = sweeps.next().await;
             let config = config.borrow().clone();
             server.close_where(|caller| config.trust.has_lapsed(caller, since, now));
+            self.take_expired(&config, now).into_iter().for_each(|(name, why)| keys.note_shut_out(name, why));
             if now >= log_at {
                 log_at = now + LOG_EVERY_S;
                 self.warnings(&config).iter().for_each(|line| tracing::warn!("the certificate {line}"));

@@ -169,8 +169,12 @@ pub fn render(report: &StatusReport, timings: &Timings) -> String {
             [("reason", &*reason), ("source", source), ("destination", destination), ("priority", &priority)];
         page.sample(&labels, group.pairs);
     }
-    let help = "Enrolled applications that keep getting 401 here.";
-    page.single("shut_out_applications", help, report.refused.shut_out.len());
+    let help = "Enrolled applications that keep getting 401 here, or showing an expired certificate.";
+    page.single(
+        "shut_out_applications",
+        help,
+        report.refused.shut_out.iter().filter(|it| it.goes_on).count(),
+    );
 
     add_timings(&mut page, timings);
     page.text()

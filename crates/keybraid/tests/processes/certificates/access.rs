@@ -354,3 +354,21 @@ fn a_ca_that_is_permitted_only_addresses_or_subjects_certifies_no_host_name() {
 fn a_ca_that_is_permitted_only_subjects_cannot_pose_as_any_application() {
     assert!(!may_certify("dirName:own", "alice"), "it may certify alice");
 }
+
+/// W2622
+#[tokio::test]
+async fn an_application_that_goes_on_calling_after_its_certificate_has_expired_is_named() {
+    let net = Net::start(SMALL).await;
+    let ours = net.layout().authority().read().unwrap();
+    let brief = expiring(&ours, ["keybraid-application", "alice"], false, 15);
+    let calls = async || is_alice(net.dir(), brief.credentials().unwrap()).await;
+    until("she is served", calls).await;
+    until("she is not", async || !calls().await).await;
+    eventually(async || {
+        assert!(!calls().await);
+        let outcome = net.run("explain alice bob");
+        let is_named = outcome.stdout.contains("alice is shut out at west: its certificate has expired");
+        if is_named && outcome.code == Some(1) { Ok(()) } else { Err(outcome) }
+    })
+    .await;
+}

@@ -201,7 +201,12 @@ impl<'a> Site<'a> {
                     self.machines.iter().max_by(|a, b| queued(a.1).total_cmp(&queued(b.1)))?;
                 return Some(parts::queueing(site, machine, timings));
             }
-            Stage::Takeover | Stage::Witnesses | Stage::Recovery => (
+            Stage::Recovery => (
+                Cause::Takeover,
+                format!("Calls at {site} waited for keys, or word of them, that another machine may have."),
+                "They do after a move, a recovery or a restart. If it goes on, finish any move, and start any machine that is down.",
+            ),
+            Stage::Takeover | Stage::Witnesses => (
                 Cause::Takeover,
                 format!("Calls waited while {site} started, changed machines or lacked its witnesses."),
                 "If that goes on, start its other machine and its witnesses. Its log says why it changed roles.",

@@ -1,5 +1,6 @@
 //! Where one pair's time goes, and why it is refused.
 
+mod former;
 mod refusals;
 mod text;
 
@@ -83,11 +84,12 @@ impl Explanation {
     }
 }
 
-/// Asks the pair's two sites and their recorders, and others only if those point to them. So it takes no longer in a large
+/// Asks the pair's sites, present and former, and their recorders, and others only if those point to them. So it takes no longer in a large
 /// network.
 pub async fn explain(source: &impl PairSource, pair: [Name; 2], period: Span) -> Result<Explanation> {
     let map = &source.map()?;
-    let Whereabouts { pair, nodes, may_pair } = whereabouts(source, map, &pair).await?;
+    let Whereabouts { pair, nodes, may_pair, former_homes, is_moving } =
+        whereabouts(source, map, &pair).await?;
     let [Some(from), Some(to)] = nodes else {
         bail!("no application in service is called {:?}", pair[usize::from(nodes[0].is_some())]);
     };
@@ -139,6 +141,7 @@ pub async fn explain(source: &impl PairSource, pair: [Name; 2], period: Span) ->
         map,
         pair: &pair,
         nodes: [from, to],
+        is_moving,
         statuses: &statuses,
         history: &history,
         period,
@@ -175,6 +178,22 @@ pub async fn explain(source: &impl PairSource, pair: [Name; 2], period: Span) ->
     let (lasting, brief) = case.refusals(&slowness, &source.directory());
     causes.extend(lasting);
     passing.extend(brief);
+
+    // No record says when an application moved, so the period may have been spent at any of its homes.
+    let mut earlier_episodes = Vec::new();
+    let stays = (0..2).flat_map(|side| former_homes[side].iter().map(move |home| (side, *home)));
+    let is_askable = |home: &NodeId| ![from, to].contains(home) && node(*home).is_ok_and(|it| !it.retired);
+    let stays = Vec::from_iter(stays.filter(|(_, home)| is_askable(home)));
+    let visits = stays.iter().map(|(side, home)| former::visit(source, &case, *side, *home));
+    for found in join_all(visits).await {
+        causes.extend(found.causes);
+        passing.extend(found.passing);
+        unknown.extend(found.unknown);
+        earlier_episodes.extend(found.episodes);
+    }
+    history.episodes.extend(earlier_episodes);
+    history.episodes.sort_by_key(|it| it.from);
+
     // One site that waits for the other, or for key, adds nothing to the reason why.
     let is_vague = |it: &Finding| matches!(it.cause, crate::Cause::OtherSite | crate::Cause::Link);
     let has_reason = !causes.is_empty() || !slowness.iter().all(is_vague);

@@ -22,6 +22,8 @@ pub(super) struct Case<'a> {
     pub pair: &'a [Name; 2],
     /// The master's and the slave's.
     pub nodes: [NodeId; 2],
+    /// Whether each has a move that is unfinished.
+    pub is_moving: [bool; 2],
     /// Of their machines and those at scarce links, now.
     pub statuses: &'a [(MachineId, Option<StatusReport>)],
     /// With only this pair's episodes.
@@ -53,6 +55,16 @@ impl Case<'_> {
         Finding { cause, site: self.site(side).into(), at: vec![at.into()], what, step }
     }
 
+    fn unfinished_move(&self, side: usize, dir: &str) -> Finding {
+        let (application, lacked) = (&self.pair[side], ["as a master", "from before the move"][side]);
+        let what =
+            format!("{application}'s move to {} is unfinished, so it gets no key {lacked}.", self.site(side));
+        let step = format!(
+            "Approve the move's second proposal, if one waits, or run `keybraid admin {dir} sync`. Its old node must answer."
+        );
+        self.finding(Cause::Forbidden, side, application, what, step)
+    }
+
     /// What stops it without leaving a refusal in the record.
     pub fn standing(&self, may_pair: bool, directory: &Path) -> Vec<Finding> {
         let ([master, slave], dir, mut found) = (self.pair, dir_option(directory), Vec::new());
@@ -78,13 +90,15 @@ impl Case<'_> {
                 (_, ms) => Some(format!("No machine of {site} served for {:.0} s.", ms as f64 / 1000.0)),
             };
             found.extend(what.map(|what| self.finding(Cause::Down, side, site, what, step)));
+            // A slave that moves still collects new keys, so it counts only if it is refused.
+            found.extend((side == 0 && self.is_moving[0]).then(|| self.unfinished_move(side, &dir)));
             let mut shut_out = self.reports(side).flat_map(|it| &it.refused.shut_out);
             let since = SystemTime::UNIX_EPOCH + Duration::from_millis(self.period.from);
             let is_recent = |ago_s: f64| since.elapsed().is_ok_and(|it| ago_s <= it.as_secs_f64());
             if let Some(it) =
                 shut_out.find(|it| may_pair && it.application == *application && is_recent(it.ago_s))
             {
-                let what = format!("{application} keeps getting 401 at {site}: {}.", it.why);
+                let what = format!("{application} is shut out at {site}: {}.", it.why);
                 let step = "Give it its present certificate, and its own node's address.".into();
                 found.push(self.finding(Cause::Forbidden, side, application, what, step));
             }
@@ -152,9 +166,10 @@ impl Case<'_> {
                         step,
                     )
                 }
+                Refusal::CatchingUp if self.is_moving[side] => self.unfinished_move(side, &dir),
                 Refusal::CatchingUp => {
                     let what = format!(
-                        "{site} refused calls while it started, changed machines or lacked its witnesses."
+                        "{site} refused calls while it caught up, as after a start, a takeover or a move, or without its witnesses."
                     );
                     self.finding(
                         Cause::Takeover,
