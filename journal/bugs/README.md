@@ -131,6 +131,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3063](K3063.md): after one cancelled collection, Python's `close` leaves other keys to be collected again
 - [K3092](K3092.md) (**open**): `storage-key` and `renew` still move a linked key from its device to beside the data
 - [K3094](K3094.md): while a backlog is being erased, another pair's keys are served half a minute past their lifetime
+- [K3097](K3097.md): `replace` silently puts the storage key beside the data, although `node.toml` kept it on another device
 - [K3201](K3201.md) (**open**): after a site is lost with no recovery, a key that was read there under a token can go to another call
 - [K3220](K3220.md) (**open**): the last keys of a backlog between sites can be collected past their lifetime
 
@@ -728,6 +729,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3026](W3026.md): after a lost disk, a retry gets a second key if its slave has moved and the pair has been shielded
 - [W3044](W3044.md): a gateway's machine with no `gateway.toml` passes every check, and counts as cover
 - [W3061](W3061.md): after more than 256 collections at once, the Python client gives a replayed ID its key again, with no mark
+- [W3098](W3098.md): in a second copy, `renew` of a machine whose key is in a token exits with 0 and renews nothing
 - [W3221](W3221.md): a machine can answer a call after it has been taken over from, if the call came before
 
 ## Replies that are lost
@@ -985,6 +987,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3065](S3065.md): callers that have ended keep their seats at the called proxy, which can then refuse every connection for good
 - [S3075](S3075.md): the new alarm `no-recovery` makes an upgraded machine unreadable to 0.5.0's commands, and the roll never ends
 - [S3076](S3076.md): `evacuate --stopped` stops a recovered master's tokens for an hour, although its recovery node has them all
+- [S3078](S3078.md) (**open**): a recovered site cannot be retired, if its slave's recovery node was changed while a key waited
 - [S3090](S3090.md): a standby that is stopped during its copy cannot go back to 0.5.0, which exits with "stored record is damaged"
 - [S3091](S3091.md) (**open**): a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
 - [S3093](S3093.md): while a peer is silent, a master that sends tokens has no bound on its keys, which grow for a whole lifetime

@@ -18,6 +18,6 @@
 
 **Elsewhere.** By reading, the same goes for a `key` or `cert` that names any other path, and for `storage_key`: the directory always writes the usual names.
 
-**Fix.** `replace` sets `cert`, `key` and `storage_key` to the names that the new bundle has.
+**Fix.** `replace` sets `cert` and `key` to the names that the new bundle has. It keeps `storage_key`, and says where that key must go ([K3097](K3097.md)).
 
 **Test.** `bugs/cases/s2626_replacement_names_the_old_key.py`.

@@ -40,9 +40,11 @@ impl Deployment {
             let has_other_key =
                 read_pem(&files.key).and_then(|key| key_id(&key)).is_ok_and(|id| id != shown.key_id);
             // A machine gives up no key in a token for one in a file.
-            let is_refused = has_other_key
+            let is_refused = ours.key_id != shown.key_id
                 && survey.in_tokens.contains(&machine)
-                && !shown.is_revoked(&self.map.revoked_certs);
+                && !shown.is_revoked(&self.map.revoked_certs)
+                && (operator.certificate_reports(|it| *it == machine).await.values())
+                    .any(|held| !held.key_ids.contains(&ours.key_id));
             let is_renewed = record.was_renewed_in_place(&shown, &ours);
             if is_renewed || is_refused {
                 self.note(&holder, &shown.to_pem())?;

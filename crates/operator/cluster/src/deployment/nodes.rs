@@ -167,8 +167,14 @@ impl Deployment {
         self.unsaved.new_disks.insert(machine);
         // The new bundle has these files, wherever the old machine kept its own.
         let settings = self.machine_settings(machine)?;
-        (settings.cert, settings.key, settings.storage_key) =
-            (NODE_CERT.into(), NODE_KEY.into(), STORAGE_KEY.into());
+        (settings.cert, settings.key) = (NODE_CERT.into(), NODE_KEY.into());
+        // Moving it beside the data would undo what it is kept apart for.
+        if settings.storage_key.as_os_str() != STORAGE_KEY {
+            let place = settings.storage_key.display();
+            tracing::warn!(
+                "on the new machine, move the bundle's {STORAGE_KEY} to {place}, which its node.toml names"
+            );
+        }
         self.certify(&[Holder::Node(machine)])?;
         if self.has_only_a_simulator(&old_host) {
             self.retire_simulator(&old_host)?;
