@@ -87,11 +87,16 @@ impl Inquiry<'_> {
     /// The stay's [`recorders`](crate::Stay::recorders). One that is silent may have tokens all the same.
     pub fn recorders(&self) -> Option<Vec<MachineId>> {
         let has_answered = self.heard.iter().any(|(node, said)| *node == self.node && said.is_leased);
-        let mut recorders = BTreeSet::from_iter(self.heard.iter().filter_map(|(_, said)| said.recorder));
         let view = |said: &Testimony| said.witnesses.as_ref().map(|(number, _)| *number);
         let latest = self.heard.iter().filter_map(|(_, said)| view(said)).max();
         let of_latest = self.heard.iter().filter(|(_, said)| view(said) == latest);
-        recorders.extend(of_latest.flat_map(|(_, said)| &said.named_recorders));
+        let mut recorders =
+            BTreeSet::from_iter(of_latest.flat_map(|(_, said)| &said.named_recorders).copied());
+        // One that only an earlier view names was freed once another had a whole copy. Any other may be a later view's.
+        let names_any = !recorders.is_empty();
+        recorders.extend(self.heard.iter().filter_map(|(_, said)| {
+            said.recorder.filter(|it| !(names_any && said.named_recorders.contains(it)))
+        }));
         (self.has_stopped && !has_answered).then(|| recorders.into_iter().collect())
     }
 

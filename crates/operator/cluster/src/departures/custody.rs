@@ -154,8 +154,8 @@ impl Departure {
         };
         if let Some(&recorder) = recorders.iter().find(is_unsure) {
             bail!(
-                "its recorder {:?} is silent or has restarted, and may not know of keys between its own applications, or \
-                 of their retries. {REMEDY}",
+                "its recorder {:?} is silent or has restarted, or runs an earlier release. It may not know of keys \
+                 between its own applications, or of their retries. {REMEDY}",
                 map.machine_name(recorder)
             );
         }

@@ -148,6 +148,22 @@ fn one_that_was_replaced_before_its_node_stopped_holds_up_no_token() {
     net.rekey(&with_token(8, Pair::new(0, R3, B)));
 }
 
+/// S3077. It never heard that it was replaced, and so still has deeds.
+#[test]
+fn nor_does_one_that_was_down_from_then_until_its_node_had_stopped() {
+    let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
+    let first = net.ask(&pair).unwrap();
+    net.wait(3 * SECOND);
+    let outage = net.kill(net.recorder(A).unwrap(), DiskFate::Kept);
+    net.wait(5 * SECOND);
+    net.kill(A, DiskFate::Kept);
+    net.end(outage);
+    net.wait(3 * SECOND);
+    relocate(&mut net, &mut Mover::default(), "master-0", A, R3);
+    retry_within(&mut net, SECOND, &at(R3, &pair), &first);
+    net.rekey(&with_token(8, Pair::new(0, R3, B)));
+}
+
 /// Returns the outage of its two machines. With no witnesses it has no recorder.
 fn leave_a_stopped_site_with_a_standby(
     has_recorder: bool,
