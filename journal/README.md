@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one [bug](bugs/README.md), design decision or review: the problem, the options tried with their numbers, and what went wrong. Its figures are
-those of its day. [Performance](../docs/performance.md) has the current ones. [Status](status.md) says where each line of work stands, and the [old changelog](changelog-to-0.4.0.md) what each earlier release changed.
+those of its day. [Performance](../docs/performance.md) has the current ones. [Status](status.md) says where each line of work stands, [an earlier page](status-at-0.5.0.md) where it stood at 0.5.0, and the [old changelog](changelog-to-0.4.0.md) what each earlier release changed.
 
 ## Keeping key single-use
 
@@ -18,8 +18,11 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [takeover-with-a-backlog](decisions/takeover-with-a-backlog.md): a change of role while a million keys wait.
 - [takeover-at-the-peak](decisions/takeover-at-the-peak.md): each millisecond of a takeover at 70% of a site's peak rate.
 - [pulse](decisions/pulse.md): telling a busy partner from a dead one.
+- [stalls-and-silence](decisions/stalls-and-silence.md): what a false alarm costs, and what was tried to make it cheap.
 - [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
 - [comparing-ledgers](decisions/comparing-ledgers.md): sending only what differs.
+- [chores](decisions/chores.md): pacing the work that no caller awaits.
+- [quota-overdraft](decisions/quota-overdraft.md): a full quota slows a pair, and never stops it.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.
@@ -111,6 +114,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [old-disks-and-revocations](decisions/old-disks-and-revocations.md): no earlier bundle or snapshot undoes a revocation.
 - [gateway-register](decisions/gateway-register.md): a register of IDs for each gateway.
 - [gateway-commits](decisions/gateway-commits.md): fewer commits in a row across a gateway.
+- [gateway-shares](decisions/gateway-shares.md): a gateway's chores take turns in a bounded share.
 - [unsafe-tunnel-layouts](decisions/unsafe-tunnel-layouts.md): refusing layouts that cannot be made safe.
 
 ## Testing
@@ -171,6 +175,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [last-check-0.5.0](reviews/last-check-0.5.0.md): recorded clients under faults and through upgrades, on the last build of release 0.5.0.
 - [last-check-seeds-0.5.0](reviews/last-check-seeds-0.5.0.md): its fresh seeds, and each that failed.
 - [last-check-scripts-0.5.0](reviews/last-check-scripts-0.5.0.md): the older scripts, the audit, installing, and the switches that are off.
+- [checks-to-restore](reviews/checks-to-restore.md): each check that is loose, fails by chance or was never run.
+- [changed-checks-after-0.5.0](reviews/changed-checks-after-0.5.0.md): a model's reading of every check that has changed since.
 
 ## Measurements
 

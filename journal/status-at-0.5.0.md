@@ -1,4 +1,4 @@
-# Status
+# Status at release 0.5.0
 
 Where each issue stands at release 0.5.0. Its figures and its last check are of `bfc49af7`. After that came one line of the core (`514f4034`), the package's allocator setting, and scripts.
 
