@@ -701,14 +701,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2571](W2571.md): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
 - [W2598](W2598.md) (**open**): a peer's key is taken under an ID that one of our own pairs has, so one ID goes to two pairs
 - [W2600](W2600.md): a void of all is answered `voided` while all but the latest 1,024 keys can still be collected
-- [W2621](W2621.md) (**open**): `explain` says that nothing was wrong in a period when the pair was refused at a node that it has since left
+- [W2621](W2621.md): `explain` says that nothing was wrong in a period when the pair was refused at a node that it has since left
 - [W2622](W2622.md) (**open**): an application whose certificate has expired gets no keys, and `explain`, `doctor` and `status` say that all is well
 - [W2623](W2623.md): `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
 - [W2624](W2624.md): for a read-only bundle, a second `storage-key --no-wait` exits with 0 and makes no new key
 - [W2625](W2625.md): a restored directory has no Kubernetes manifests, and no later change writes them
 - [W2741](W2741.md) (**open**): in a pod, a node whose sync has failed is restarted on the same disk, and `status` is clean
-- [W2760](W2760.md) (**open**): `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
-- [W2761](W2761.md) (**open**): ten seconds of 401s page the operator nearly a minute after they have ended
+- [W2760](W2760.md): `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
+- [W2761](W2761.md): ten seconds of 401s page the operator nearly a minute after they have ended
 - [W2762](W2762.md): after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
 - [W2763](W2763.md): a collector saves exports that an expired certificate signed, and its file then fails `audit verify`
 - [W2851](W2851.md): a retry gets a second key after the new home's lifetime, while the first still waits
@@ -729,6 +729,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3026](W3026.md): after a lost disk, a retry gets a second key if its slave has moved and the pair has been shielded
 - [W3044](W3044.md): a gateway's machine with no `gateway.toml` passes every check, and counts as cover
 - [W3061](W3061.md): after more than 256 collections at once, the Python client gives a replayed ID its key again, with no mark
+- [W3080](W3080.md) (**open**): a recorder that was replaced while it was cut off passes for whole, and a retry gets a second key
 - [W3098](W3098.md): in a second copy, `renew` of a machine whose key is in a token exits with 0 and renews nothing
 - [W3221](W3221.md): a machine can answer a call after it has been taken over from, if the call came before
 
@@ -987,6 +988,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3065](S3065.md): callers that have ended keep their seats at the called proxy, which can then refuse every connection for good
 - [S3075](S3075.md): the new alarm `no-recovery` makes an upgraded machine unreadable to 0.5.0's commands, and the roll never ends
 - [S3076](S3076.md): `evacuate --stopped` stops a recovered master's tokens for an hour, although its recovery node has them all
+- [S3077](S3077.md): a recorder that was replaced while it was down puts a stopped home's tokens in doubt for an hour
 - [S3078](S3078.md) (**open**): a recovered site cannot be retired, if its slave's recovery node was changed while a key waited
 - [S3090](S3090.md): a standby that is stopped during its copy cannot go back to 0.5.0, which exits with "stored record is damaged"
 - [S3091](S3091.md) (**open**): a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
@@ -1156,6 +1158,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3025](P3025.md): a moved master's retry waits for the slave's dead site, although the key's source is running
 - [P3062](P3062.md): under a CA with name constraints, the Java client refuses good certificates that 0.5.0 took
 - [P3096](P3096.md) (**open**): a full quota abroad is still called `peer_unreachable`, from the seventeenth refusal
+- [P3100](P3100.md): after lines have slowed for under a second, a gateway far below its capacity goes on refusing most calls
 - [P3200](P3200.md) (**open**): a retry away from its slave's home waits, if one keeper of a lost site's key never got its deposit
 
 ## Checks that judge wrongly

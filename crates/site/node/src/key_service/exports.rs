@@ -136,7 +136,9 @@ impl ToPeer {
         let (aim, is_long) = (self.usual + STEADY_QUEUE, quickest >= self.usual + LONG_QUEUE);
         match &mut self.bound {
             // So few are no queue: the peer itself has become slow.
-            Some(bound) if is_long && bound.most <= LEAST_BOUND => (self.bound, self.rises) = (None, 0),
+            Some(bound) if quickest > aim && bound.most <= LEAST_BOUND => {
+                (self.bound, self.rises, self.usual) = (None, 0, quickest);
+            }
             Some(bound) => {
                 let factor = aim.div_duration_f32(quickest).sqrt().clamp(0.5, 1.5);
                 // One that nobody meets would grow without end.
@@ -223,5 +225,16 @@ mod tests {
         gateway.offer(1, 10, |_| MS).await;
         let [_, refused] = gateway.offer(1, 10, |number| (5 * number).min(300) * MS).await;
         assert!((1..150).contains(&refused), "{refused} of 500 were refused");
+    }
+
+    /// P3100.
+    #[tokio::test(start_paused = true)]
+    async fn so_is_one_whose_peer_has_settled_at_a_little_over_its_aim() {
+        let gateway = Gateway::default();
+        gateway.offer(1, 10, |_| MS).await;
+        let [_, refused] =
+            gateway.offer(1, 10, |number| if number < 60 { 3 * number * MS } else { 60 * MS }).await;
+        assert!(refused > 0, "no bound began");
+        assert_eq!(gateway.offer(1, 10, |_| 60 * MS).await, [500, 0]);
     }
 }
