@@ -12,7 +12,7 @@ def apply_dry_run_to_a_pager(control: bool) -> Faults:
         alice, more = net.caller("alice"), "".join(f', "a-new-application-{n}"' for n in range(3000))
         net.file.write_text(net.must("export").stdout.replace('"bob"', f'"bob"{more}', 1))
         words = [KEYBRAID, "admin", "--dir", net.dir, "apply", net.file, "--dry-run"]
-        net.others["plan"] = plan = subprocess.Popen(words, stdout=subprocess.PIPE)
+        net.others["plan"] = plan = subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE)
         stage(plan.stdout and plan.stdout.read(-1 if control else 100), "apply printed nothing")
         net.spawn("revoke", KEYBRAID, "admin", "--dir", net.dir, "revoke", "alice")
         if not within(15, lambda: alice.call("bob", "status").status == 401):

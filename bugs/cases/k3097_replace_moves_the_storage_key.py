@@ -17,8 +17,13 @@ def by_replace(control: bool) -> Faults:
         net.start("east")
         net.settle()
         tries = [net.must("renew", "--node", "east")] if control else []
+
+        def is_replaced() -> bool:
+            tries.append(net.admin("replace", "east"))
+            return not tries[-1].returncode
+
         if not control:
             net.kill("east")
-            wait_for("the replacement", lambda: tries.append(net.admin("replace", "east")) or not tries[-1].returncode)
+            wait_for("the replacement", is_replaced)
         if str(apart) not in settings.read_text() and "storage" not in tries[-1].stdout + tries[-1].stderr:
             yield "without a word, the new machine's node.toml has its storage key beside the data"

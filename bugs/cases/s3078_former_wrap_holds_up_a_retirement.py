@@ -12,9 +12,8 @@ from bugs.rig import Faults, Shape, bug, deploy, links, stage, wait_for, within
 @bug("S3078", "open", "only it can give out", seconds=35)
 def after_a_change_of_recovery_node(control: bool) -> Faults:
     anna = {"name": "anna", "recovery": "second" if control else "first"}
-    sites = {"west": ["alice", anna], "first": (), "second": (), "north": None, "south": None}
     edges = links(" ".join(f"{it}-north {it}-south" for it in ("west", "first", "second")), 300)
-    with deploy(Shape(sites, edges)) as net:
+    with deploy(Shape({"west": ["alice", anna], "first": (), "second": (), "north": None, "south": None}, edges)) as net:
         keys = net.caller("alice").issue("anna")
         if not control:
             apps = net.apps()

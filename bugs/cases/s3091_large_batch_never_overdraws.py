@@ -1,10 +1,13 @@
 """A pair whose quota is full has one call served every 10 s (docs/api.md#limits), whatever that call's size."""
 
+from collections.abc import Callable
+from typing import Any
+
 from bugs.rig import Faults, bug, diamond, paced, stage
 from bugs.rig.foreign import ZOE, beside_a_peer, new_keys, wait_for_books
 
 
-def with_a_full_quota(batch) -> Faults:
+def with_a_full_quota(batch: Callable[[], Any]) -> Faults:
     with beside_a_peer(diamond(5000, ["alice"], [ZOE])) as (net, peer):
         net.install_all()
         net.set_limits("west", "north", "south", "east", quota_keys=1024)

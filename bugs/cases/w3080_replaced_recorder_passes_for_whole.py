@@ -6,7 +6,20 @@ West has three witnesses, and one is down during the move. In the control its se
 import signal
 import time
 
-from bugs.rig import Client, Faults, Net, Shape, bug, deploy, links, must, run, stage, wait_for, within
+from bugs.rig import (
+    Client,
+    Faults,
+    Net,
+    Shape,
+    bug,
+    deploy,
+    links,
+    must,
+    run,
+    stage,
+    wait_for,
+    within,
+)
 
 NEAR, FAR = ["west", "north", "south", "mid"], ["east", "new", "relay"]
 SHAPE = Shape(

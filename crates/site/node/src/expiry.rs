@@ -14,7 +14,6 @@ use keybraid_tls::{Identity, Role, date, now_unix_s};
 use tokio_rustls::rustls::{CertificateError, Error as TlsError};
 
 use crate::current::Current;
-use crate::key_service::KeyService;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a handshake may take, during which a connection is in no list.
@@ -154,13 +153,18 @@ impl DueCallers {
     }
 
     /// Closes the connections of callers whose certificates run out, names those that keep trying, and logs the warnings.
-    pub async fn watch(self: Arc<Self>, server: Server, keys: Arc<KeyService>, config: Current) {
+    pub async fn watch(
+        self: Arc<Self>,
+        server: Server,
+        note_shut_out: impl Fn(AppName, String),
+        config: Current,
+    ) {
         let (mut sweeps, mut log_at) = (Sweeps::start(), 0);
         loop {
             let (since, now) = sweeps.next().await;
             let config = config.borrow().clone();
             server.close_where(|caller| config.trust.has_lapsed(caller, since, now));
-            self.take_expired(&config, now).into_iter().for_each(|(name, why)| keys.note_shut_out(name, why));
+            self.take_expired(&config, now).into_iter().for_each(|(name, why)| note_shut_out(name, why));
             if now >= log_at {
                 log_at = now + LOG_EVERY_S;
                 self.warnings(&config).iter().for_each(|line| tracing::warn!("the certificate {line}"));
