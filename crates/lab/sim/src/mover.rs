@@ -64,6 +64,12 @@ impl Mover {
         stays.for_each(|stay| stay.is_revoked = true);
     }
 
+    /// As `--stopped` does for stays that had ended in order.
+    pub fn vouch_for_earlier_stays(&mut self, application: &str, recorders: &[MachineId]) {
+        let stays = self.histories.get_mut(application).into_iter().flat_map(|history| &mut history.earlier);
+        stays.for_each(|stay| stay.recorders = Some(recorders.to_vec()));
+    }
+
     pub fn tell(&self, world: &mut World, machine: MachineId) {
         let mut moves = Moves::from_iter(self.histories.clone());
         moves.refuges = self.refuges.clone();

@@ -164,6 +164,32 @@ fn nor_does_one_that_was_down_from_then_until_its_node_had_stopped() {
     net.rekey(&with_token(8, Pair::new(0, R3, B)));
 }
 
+/// S3221. The new home had been given every token, so its own recorder stands in for its former home's.
+#[test]
+fn a_home_that_was_its_former_homes_recorder_can_lose_its_disk() {
+    for changes_recorder in [false, true] {
+        let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), with_token(7, Pair::a_to_b()));
+        let (first, home) = (net.ask(&pair).unwrap(), net.recorder(A).unwrap());
+        net.wait(3 * SECOND);
+        relocate(&mut net, &mut mover, "master-0", A, home);
+        net.wait(3 * SECOND);
+        net.kill(A, DiskFate::Kept);
+        net.wait(5 * SECOND);
+        if changes_recorder {
+            net.restart(&[net.recorder(home).unwrap()], DiskFate::Empty);
+            net.wait(5 * SECOND);
+        }
+        net.restart(&[home], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        let new = with_token(8, Pair::new(0, home, B));
+        is_refused_for(&mut net, SECOND, &new);
+        mover.vouch_for_earlier_stays("master-0", &[home.into()]);
+        tell(&mut net, &mover, &EVERY_NODE);
+        retry_within(&mut net, 5 * SECOND, &at(home, &pair), &first);
+        net.rekey(&new);
+    }
+}
+
 /// Returns the outage of its two machines. With no witnesses it has no recorder.
 fn leave_a_stopped_site_with_a_standby(
     has_recorder: bool,

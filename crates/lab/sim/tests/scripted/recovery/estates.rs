@@ -223,17 +223,21 @@ fn a_recovery_node_erases_its_copy_of_a_key_that_has_been_collected() {
 /// S3076. The recorder can no longer say that it has all, but the recovery node was given all while it could.
 #[test]
 fn a_whole_estate_stands_for_its_site_after_an_evacuation() {
-    for home in [HEIR, R3] {
+    for (home, disk) in [(HEIR, DiskFate::Kept), (R3, DiskFate::Kept), (HEIR, DiskFate::Empty)] {
         let (mut net, mut mover) = guarded(false);
         let (first, recorder) = (net.ask(&with_token(0)).unwrap(), net.recorder(A).unwrap());
         destroy(&mut net);
         net.wait(5 * SECOND);
-        net.restart(&[recorder, HEIR], DiskFate::Kept);
-        net.wait(3 * SECOND);
+        net.restart(&[recorder, HEIR], disk);
+        net.wait(10 * SECOND);
         move_on(&mut net, &mut mover, "master-0", HEIR);
         move_on(&mut net, &mut mover, "master-0", home);
         let pair = Pair { node: home, ..with_token(0) };
-        retry_within(&mut net, SECOND, &pair, &first);
+        // The recorder may be the key's destination, which then has the only copy.
+        match (disk, recorder) {
+            (DiskFate::Empty, B) => _ = is_retried(&mut net, &pair, &first),
+            _ => retry_within(&mut net, SECOND, &pair, &first),
+        }
         net.rekey(&pair.with(|it| it.retry = Some([9; 16])));
         assert_eq!(net.status(home).doubted_tokens, []);
     }
@@ -243,10 +247,13 @@ fn a_whole_estate_stands_for_its_site_after_an_evacuation() {
 fn one_that_is_not_whole_does_not() {
     let (mut net, mut mover) = guarded(false);
     let (first, recorder) = (net.ask(&with_token(0)).unwrap(), net.recorder(A).unwrap());
+    let outage = net.kill(HEIR, DiskFate::Kept);
     destroy(&mut net);
     net.wait(5 * SECOND);
-    net.restart(&[recorder, HEIR], DiskFate::Empty);
+    net.restart(&[recorder], DiskFate::Empty);
+    net.end(outage);
     net.wait(10 * SECOND);
+    assert!(is_recovered(&net, HEIR));
     move_on(&mut net, &mut mover, "master-0", HEIR);
     for _ in 0..10 {
         is_retried(&mut net, &recovered(&with_token(0)), &first);
