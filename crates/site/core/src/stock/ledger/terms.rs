@@ -284,14 +284,23 @@ impl Ledger {
         self.account(stock).terms.peers_longest_s = lifetime_s;
         // The other node may be a keeper.
         let own = self.accounts.iter_mut().filter(|(id, _)| [id.source, id.destination] == [stock.source; 2]);
-        own.for_each(|(_, it)| it.terms.peers_longest_s = it.terms.peers_longest_s.max(lifetime_s));
+        for terms in own.map(|(_, account)| &mut account.terms) {
+            if lifetime_s > terms.peers_longest_s {
+                terms.peers_longest_s = lifetime_s;
+                terms
+                    .restored
+                    .iter_mut()
+                    .for_each(|(_, restored_s)| *restored_s = lifetime_s.max(*restored_s));
+            }
+        }
     }
 
     /// Call before a lost key is entered. One for a pair at this node comes back through the stocks that it leads.
     pub(super) fn restore_terms(&mut self, env: &mut Env, stock: StockId) {
         let longest_s = if stock.source == stock.destination {
             let led = self.accounts.iter().filter(|(id, _)| id.source == stock.source);
-            led.map(|(_, account)| account.terms.peers_longest_s).max().unwrap_or(0)
+            // Its pads may be on the disk, and then it is back before any keeper has been heard.
+            led.map(|(_, it)| it.terms.peers_longest_s.max(it.terms.longest_since(0))).max().unwrap_or(0)
         } else {
             self.account(stock).terms.peers_longest_s
         };
