@@ -1,18 +1,18 @@
 # Checks that changed after release 0.5.0
 
-A model that wrote none of these commits reviewed them, from `3fa2b11f` up to `056c3700`. It only read them, and ran nothing.
-Tests that only gained cases, and scripts that only went from "open" to "fixed", are left out. No CI file changed.
+A model that wrote none of these commits reviewed them, from `3fa2b11f` up to `baed068c`. It only read them, and ran nothing.
+Tests that only gained cases, and scripts that only went from "open" to "fixed", are left out. `.ci/run` only gained two programs for the scripts.
 
 ## Looser than before
 
 | Check | What changed | Verdict |
 |---|---|---|
 | The scripts of P2430, P2432, P2435 and S2700 | Half of the pairs, one fault for four or eight, and a quarter of the hub's load. They ignore a call that hangs. | Loosened. S2700 first showed as hangs, which nothing now checks. All four bugs stay open. |
-| T780's script | It expected P2201 by name, and now takes any bug | Loosened. Any number of new bugs may have only tests that cannot fail. |
+| T780's script | It expected P2201 alone | Loosened. It now lists 19 bugs that have only tests that cannot fail, and no other may join them. |
 | `test_needless_second_tries_have_a_budget` | Conditional tries do not count | As strict for full tries. Nothing bounds the two conditional ones. |
 | The scripts of S2417 and S2418 | Deleted for `standbys/stalls.rs` | Stricter on timing, but no retry under a token is checked after the takeover |
-| P2201's script | Deleted for tests of the bound alone | Narrower. No test fails if exports stop using the bound. |
-| P460's two scripts | Deleted for tests of the door in virtual time | A tighter limit, but no flood meets a real process |
+| P2201's script | Replaced by one that needs only refusals | Narrower. Only a model of the gateway checks how much is still served in time. |
+| P460's two scripts | Replaced by one that needs only the alert | Narrower on real processes. The limit on silence is tighter, but checked only in virtual time. |
 | W2878's script | Deleted, as the manual's sentence was corrected | The promise is weaker, and the node is unchanged. The sentence was wrong, and no key was at risk. |
 
 ## As strict, or stricter
@@ -35,6 +35,9 @@ Tests that only gained cases, and scripts that only went from "open" to "fixed",
 | P1330's script | An alert is no answer | Stricter |
 | `a_reply_that_timed_out_…` | It is marked L2452, and not L1200 | The same. L1200 keeps its own tests. |
 | The proxy's ring, and the partner's hints | They follow the new calls and constants | The same |
+| `a_whole_estate_stands_for_its_site_…` and `one_that_is_not_whole_does_not` | The first gains empty disks, and waits 10 s for 3 s before the move. The second's recovery node is down from the start. | The limits are the same. The second's old staging now gives a whole estate, so it moved to the first. |
+| S2650's second script, and the alert for callers that are shut out | They follow the new wording | The same |
+| W2622's script | Two of its three faults must no longer show | Stricter |
 | The browser's test of a full quota | It takes the one call that is let through | As strict for the new rule |
 | S2739's script | It stands in for the unit's credentials | The same |
 | The fixtures' scripts | A second call shows the reading, and SKIP's caller refuses one path | As strict. Earlier fixtures are unchanged. |
@@ -45,16 +48,16 @@ Tests that only gained cases, and scripts that only went from "open" to "fixed",
 
 | Change | What 0.5.0 does |
 |---|---|
-| The alarm `no-recovery` | Its commands cannot read the status (S3075) |
-| The record `UnfinishedCopy` | It does not start (S3090) |
-| A recovery node tells of recoveries ahead of its answer ([P3022](../bugs/P3022.md)) | It does not. Just after a recovery and on a new connection, an upgraded node could give a final 401 for a good key. |
+| The alarm `no-recovery` | Its commands could not read the status. It is now a field, which they ignore ([S3075](../bugs/S3075.md)). |
+| The record `UnfinishedCopy` | It does not start. An orderly stop now erases the record, but a crash leaves it ([S3090](../bugs/S3090.md)). |
+| A recovery node tells of recoveries ahead of its answer ([P3022](../bugs/P3022.md)) | It does not. Just after a recovery and on a new connection, an upgraded node could give a final 401 for a good key. The changelog says to upgrade recovery nodes first. |
 | The proxy's urgent record | It resets that connection |
 | `finalised_by` in the map | Its nodes ignore it, and its commands refuse to rewrite the map. Only `finalise` writes it. |
 | `TokenPage::is_whole` and `Custody::recorded` | It sends neither, so new tokens wait and `retire-node` refuses |
 | `Duty::Withdraw`, withdrawn rows and the void's extension | It drops, refuses or ignores them, and the void goes on |
 | A spent wrap, and `Withdraw` to a keeper | It opens no such wrap, and keeps the pad |
-| `recall_from`, `doubted_tokens`, conditional tries and hints | It ignores them, or answers 404, which the clients pass over |
+| `recall_from`, `Stays` at a recorder, new fields of the status, conditional tries and hints | It ignores them, or answers 404, which the clients pass over |
 
 ## The core's fixes
 
-Reading found no way for them to lose a key or give a wrong answer, other than P3022's above.
+Reading found no way for them to lose a key or give a wrong answer, other than P3022's above. That shows little: it missed [W3080](../bugs/W3080.md), which a tester found.
