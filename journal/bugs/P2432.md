@@ -14,4 +14,4 @@
 
 **Fix.** None. The script has missed only a few rekeys, once, on a very busy host. Run the case again on separate machines, and record the reason of each refusal.
 
-**Test.** `bugs/cases/p2432_paused_hub.py`, by timing. It has a quarter of that load, so that it needs only two cores.
+**Test.** `bugs/cases/p2432_paused_hub.py`, by timing. It is smaller than the find, so that it needs only two cores: one pause, six peers and a quarter of that load.

@@ -18,4 +18,4 @@
 
 **Fix to try.** Do not report a site as covered until most of its callers are connected to both machines. That would protect an upgrade, but not two failures.
 
-**Tests.** `callers_dial_a_machine_when_its_partner_says_that_it_is_back`, in `crates/site/etsi/tests/hints.rs`. `a_kill_just_after_the_heirs_restart`, in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, shows the rest by timing.
+**Tests.** `callers_dial_a_machine_when_its_partner_says_that_it_is_back`, in `crates/site/etsi/tests/hints.rs`. `a_kill_just_after_the_heirs_restart`, in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, shows the rest by timing. It is smaller than the find: 1,000 pairs on two shared cores.

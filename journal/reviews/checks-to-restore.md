@@ -15,6 +15,7 @@ None is a fault of the product, but each can hide one. Mend the system first, an
 | T2469 | Three of four tests of greetings skip their assertion after a stall, and say nothing | Stage the case again until it holds | `crates/keybraid/tests/processes/daemon/greetings.rs` |
 | T2470 | S420 was closed once one seed passed. Changes of timing hide others, such as P2213 and S796. | Restate each seed as a script | [The changes for 0.5.0](changed-checks-for-0.5.0.md) |
 | T2471 | K490's failing case was deleted, K960's check of traffic stages nothing in CI, and the gateway's search skips upgrades | Put back the case, stage the traffic, and draw upgrades | [The changes after 0.4.0](changed-checks-after-0.4.0.md) |
+| T3230 | The scripts of P2430, P2432, P2435 and S2700 were cut from eight cores to two. They have less load and fewer faults than the finds, and P2435's has one stall of its eight. | Run them at full size, as they were at `0e681370`, on a quiet host | `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, `bugs/cases/p2432_paused_hub.py` |
 
 ## Wide excuses
 

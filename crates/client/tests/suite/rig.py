@@ -151,13 +151,13 @@ class Relay:
 class SlowMachine:
     """Has a node's certificate, notes when it is asked for a status, and rejects each request after `delay` seconds.
 
-    It does not know conditional tries, which so cost it nothing and do not count.
+    It does not know conditional tries, which so cost it nothing, and are noted apart.
     """
 
     NO_SUCH_PATH = b"HTTP/1.1 404 No\r\nContent-Length: 2\r\n\r\n{}"
 
     def __init__(self, bundle: Path, delay: float) -> None:
-        self.delay, self.asked = delay, list[float]()
+        self.delay, self.asked, self.asked_conditionally = delay, list[float](), list[float]()
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.tls.load_cert_chain(bundle / "node.pem", bundle / "node.key")
         self.listener = socket.create_server(("127.0.0.1", 0))
@@ -176,7 +176,8 @@ class SlowMachine:
             for line in lines:
                 if line.startswith(b"GET "):
                     is_conditional = b"/if-partner-silent/" in line
-                    self.asked += [time.monotonic()] * (b"/status" in line and not is_conditional)
+                    if b"/status" in line:
+                        (self.asked_conditionally if is_conditional else self.asked).append(time.monotonic())
                 if line == b"\r\n":
                     link.sendall(self.reply(is_conditional))
 

@@ -175,6 +175,8 @@ class Calls(OnANetwork):
                 early += any(0 < asked - began < 0.2 for asked in other.asked)
                 # A client is patient anyway for 2 s after a slow answer.
                 time.sleep(2.1)
+                conditional = sum(at > began for at in usual.asked_conditionally + other.asked_conditionally)
+                self.assertLessEqual(conditional, 2, f"{kind}'s conditional tries in one call")
             return len(other.asked), early
 
         with ThreadPoolExecutor(len(KINDS)) as pool:
