@@ -80,18 +80,23 @@ fn a_next_try_with_no_token_is_served_if_the_recorder_is_near() {
 }
 
 #[test]
-fn four_seeds_of_s2424_and_the_last_of_s88_pass() {
-    for seed in
-        [10_996_916_278_093, 8_798_193_022_912, 1_101_311_629_911, 35_186_172_090_967, 8_797_393_024_317]
-    {
+fn five_seeds_of_s2424_and_the_last_of_s88_pass() {
+    for seed in [
+        10_996_916_278_093,
+        8_798_193_022_912,
+        10_995_199_397_774,
+        1_101_311_629_911,
+        35_186_172_090_967,
+        8_797_393_024_317,
+    ] {
         assert_eq!(Trial::draw(seed).run(None).violations, [], "seed {seed}");
     }
 }
 
 /// Whether a seed shows its bug moves with any change of timing.
 #[test]
-fn the_fifth_seed_of_s2424_would_pass() {
-    timing_bug("S2424", "gets no keys", || {
-        assert_eq!(Trial::draw(10_996_916_279_895).run(None).violations, [])
-    });
+fn the_other_seeds_of_s2424_would_pass() {
+    for seed in [10_996_916_279_895, 77_203_038, 77_206_291] {
+        timing_bug("S2424", "gets no keys", || assert_eq!(Trial::draw(seed).run(None).violations, []));
+    }
 }
