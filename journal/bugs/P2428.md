@@ -22,7 +22,7 @@ With standbys, callers ask the other machine after 50 ms, which doubles a peak's
 
 The nodes had two cores, on a host whose speed drifted twofold. The fourth row is that noise. On one core, at five times capacity or more, callers that ignore the hint were served 2% and 3% of it.
 
-**A lead on the last row.** Clients now make conditional tries at the other machine ([P2433](P2433.md)), which no budget limits, and a starved standby can take its partner for silent. The median share of late calls was 3.6% in 14 runs with those tries, and 0.4% in 12 without. The ranges overlap.
+**A lead on the last row.** Clients now make conditional tries at the other machine ([P2433](P2433.md)), which no budget limits, and a starved standby can take its partner for silent. The median share of late calls was 3.6% in 14 runs with those tries, and 0.4% in 12 without. The ranges overlap. A standby now serves such a try only if it takes over ([P2435](P2435.md)), and this was not measured again.
 
 **Tried.**
 

@@ -14,7 +14,7 @@
 2. `settle_terms` makes every account due, and `Ledger::sweep` then unpacks every page. That took 97 to 111 ms of an heir's first 500, and the comparison 36 to 49. The backlog grows, and calls are shed.
 3. `Standby::send` promises the idle beat once its machine runs late, so a pause is found after 95 to 111 ms.
 
-**Fix, in part.** Each of those three is mended: clients make [conditional tries](P2433.md), sweeps and comparisons yield to calls that queue, and a busy machine keeps the brisk beat.
+**Fix, in part.** The first two are mended: clients make [conditional tries](P2433.md), and sweeps and comparisons yield to calls that queue. A fix of the third was undone, since it turned short stalls into takeovers ([P2435](P2435.md)). The figures below were taken with it.
 
 | Rekeys missed of 94,000, in three alternate runs | Two kills | Two pauses |
 |---|---|---|
@@ -25,6 +25,6 @@ That was at 4,700 rekeys a second, with a core for each machine and a peak near 
 
 **What is left.** An heir has no keys for its first 100 ms or so ([P2431](P2431.md)). It then works off that backlog with 30% of a core, and sheds some of it.
 
-**Cost.** Comparisons take longer at a busy site. A stall of 70 to 95 ms there now becomes a takeover ([P2435](P2435.md)).
+**Cost.** Comparisons take longer at a busy site.
 
-**Tests.** `a_busy_machine_that_runs_late_is_replaced_as_soon_as_any` in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, which took 94 ms without the fix. `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py` shows the rest, by timing.
+**Tests.** `a_busy_machine_that_runs_late_would_be_replaced_as_soon_as_any` in `crates/lab/sim/tests/scripted/standbys/stalls.rs` is expected to fail. `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py` shows the rest, by timing. That script is smaller than the find: one kill, with 1,000 pairs on two shared cores.

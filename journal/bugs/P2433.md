@@ -9,7 +9,7 @@
 **Fix.** A standby marks its replies, and a client then turns to the other machine. While a client is patient, it tries the other machine at 50 and 100 ms, on condition that its partner is silent. The Rust, Python and Java clients do both.
 The condition is in the path, so release 0.5.0 answers 404 and serves nothing. [The decision](../decisions/stalls-and-silence.md) has the other ways.
 
-**Cost.** A call that takes over 50 ms can cost the standby two more requests, which it declines before it parses them. At twice a site's capacity, the first form of this may have made more calls late ([P2428](P2428.md)). A standby then took its own late reading for silence, which it no longer does. That case was not measured again.
+**Cost.** A call that takes over 50 ms can cost the standby two more requests, which it declines before it parses them. At twice a site's capacity, the first form of this may have made more calls late ([P2428](P2428.md)). A standby then took its own late reading for silence, which it no longer does. And it passed a silent partner's calls on to it again, where it now serves them only if it takes over ([P2435](P2435.md)). That case was not measured again.
 
 Of the scripts that first showed it, that of the hand-over holds. That of the pause held in 9 of 10 runs on a very busy host, and the longest rekey then took 116 to 199 ms. In the other run it took 250 ms and 21 were missed, which is not traced.
 

@@ -20,16 +20,26 @@
 
 **Cause.** Where there is a takeover, P2430's. The others are not traced. A guess is that the backlog's wait in the line is taken for an overload, by `is_shed` in `key_service/shedding.rs`.
 
-**Now.** The fixes of [P2430](P2430.md) did not help here, and may have harmed. These are three alternate runs at 4,700 rekeys a second, on a very busy host.
+**A regression, undone.** Two fixes of [P2430](P2430.md) and [P2433](P2433.md) made short stalls dearer than in 0.5.0. A model traced both, with release builds from between them.
 
-| Stall of the active machine | Missed by 0.5.0 | With those fixes |
-|---|---|---|
-| 60 ms | 0; 0; 0 | 0; 0; 15 |
-| 100 ms | 0; 5; 0 | 118; 76; 81 |
-| 150 ms | 287; 296; 81 | 498; 410; 3,110 |
+| Cause | Fix |
+|---|---|
+| A busy machine kept the brisk beat, so a stall of 85 ms became a takeover | It is undone. [The decision](../decisions/stalls-and-silence.md#the-beat-of-a-busy-machine) keeps it as a patch. |
+| A standby took conditional tries as soon as its partner was silent, and passed them on. A partner that woke had those calls twice. | It holds such a try until it has taken over, and declines it if the partner speaks or 100 ms pass |
 
-A busy machine's pause is now found after 70 ms where it took 95, so more stalls become takeovers. The fixed build also had debug assertions.
+These are the rekeys that each stall missed, at 4,700 a second, with release builds on a very busy host. Each build alternated with 0.5.0.
+
+| Build | 85 ms | 100 ms | 150 ms |
+|---|---|---|---|
+| With both causes, in three runs | 123 to 295 | 0 to 298 | 0 to 157 |
+| 0.5.0 beside it | 0 to 1 | 0 to 205 | 0 to 1,181 |
+| With neither, in two runs | 0 to 1 | 0 | 0 |
+| 0.5.0 beside it | 0 | 0 to 30 | 0 to 29 |
+
+The host was quieter for the last two rows.
+
+**Cost.** A busy machine's death is found after about 95 ms again, not 70. A conditional try's own 200 ms begin after it has been held.
 
 **Fix to try.** Let the line tell a backlog that is draining from a standing queue, and give an heir bound keys ([P2431](P2431.md)).
 
-**Test.** `a_stall_of_150_ms` in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, by timing.
+**Tests.** `a_busy_machine_that_stalls_for_85_ms_keeps_its_role` in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, and `a_standby_takes_a_silent_partners_calls_only_if_it_takes_over` in `crates/site/node/src/engine/partner.rs`. `a_stall_of_150_ms` in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py` shows the rest, by timing. It is smaller than the find: one stall, with 1,000 pairs on two shared cores.

@@ -27,6 +27,12 @@ Lost packets make such delays too, and a lossy partner is best left soon. These 
 
 The last row is half of 1,200 spells. It may cost a lossy active machine a third more ([P51](../bugs/P51.md)).
 
+## The beat of a busy machine
+
+A machine that runs late promises a beat every 45 ms, although a busy one speaks all the time. [Promising 20 ms](brisk-beat-when-busy.patch) finds its death after 70 ms where that takes 94, in virtual time. That was landed and undone: it makes a takeover of a stall of 85 ms, and such stalls are far more common than deaths. [P2435](../bugs/P2435.md) has the figures.
+
+The first guess was that this explained all of that regression. But builds without it also missed rekeys, with no takeover, because the standby passed conditional tries on to its stalled partner.
+
 ## Keeping the session
 
 A standby that is dropped from the view is still sent commits for a second. That changes no format, and no rule of the views. It leaves the time in which no view names the standby, which is [S2417](../bugs/S2417.md)'s remainder and all of [S2418](../bugs/S2418.md).

@@ -1,6 +1,6 @@
 //! What a node and its callers add to the standard, so that calls find the machine that serves, and spare a busy one.
 
-/// Put before a call's path, it asks a machine to serve the call only if its partner has fallen silent. It is no header,
+/// Put before a call's path, it asks a machine to serve the call only in place of a silent partner. It is no header,
 /// because a server that did not know the header would serve every such call.
 pub const IF_PARTNER_SILENT: &str = "/if-partner-silent";
 /// A reply's header: this machine is not the active one.

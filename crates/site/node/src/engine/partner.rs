@@ -5,16 +5,24 @@ use std::time::{Duration, Instant};
 
 use keybraid_core::Role;
 use keybraid_etsi::hints::{DIAL_PARTNER_WITHIN_MS, PASSED_ON};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 /// Two machines that have calls to serve speak more often than this.
 const SPEAKS_EVERY: Duration = Duration::from_millis(35);
+/// A takeover that has not come this long after a call found the partner silent is too late for that call.
+const TAKEOVER_WITHIN: Duration = Duration::from_millis(100);
 /// By then, callers have dialled a machine that is back without being told to.
 const RETURN_IS_NEWS_FOR: Duration = Duration::from_secs(6);
 /// At this pace, handshakes leave a standby with one core the time to confirm replies.
 const MS_PER_HANDSHAKE: usize = 3;
 
 #[derive(Default)]
-pub struct Partner(Mutex<Known>);
+pub struct Partner {
+    known: Mutex<Known>,
+    /// The silence has ended, or this machine's role has changed.
+    news: Notify,
+}
 
 #[derive(Default)]
 struct Known {
@@ -27,22 +35,40 @@ struct Known {
 impl Partner {
     pub(super) fn on_own_role(&self, role: Role) {
         self.known().own_role = role;
+        self.news.notify_waiters();
     }
 
     /// The engine has read what had come. Only that shows a silence, since a starved machine reads late.
     pub(super) fn on_read(&self, now: Instant, has_spoken: bool) {
         let mut known = self.known();
         known.heard_at = has_spoken.then_some(now).or(known.heard_at);
-        known.is_heard = known.heard_at.is_some_and(|at| now < at + SPEAKS_EVERY);
+        let is_heard = known.heard_at.is_some_and(|at| now < at + SPEAKS_EVERY);
+        if !std::mem::replace(&mut known.is_heard, is_heard) && is_heard {
+            self.news.notify_waiters();
+        }
     }
 
     pub(super) fn on_connected(&self, now: Instant) {
         self.known().connected_at = Some(now);
     }
 
-    /// If it is not, a call that it is slow to answer is only waiting its turn.
-    pub fn is_silent(&self) -> bool {
-        !self.known().is_heard
+    /// Whether this machine serves in place of a silent partner. A standby waits to see, since a partner that has only
+    /// stalled still has its calls, and passing them on again would double its backlog.
+    pub async fn is_replaced(&self) -> bool {
+        if self.known().is_heard {
+            return false;
+        }
+        let outcome = async {
+            loop {
+                let news = self.news.notified();
+                let Known { own_role, is_heard, .. } = *self.known();
+                if own_role == Role::Active || is_heard {
+                    return own_role == Role::Active;
+                }
+                news.await;
+            }
+        };
+        timeout(TAKEOVER_WITHIN, outcome).await.unwrap_or(false)
     }
 
     /// The header to add to a reply, if any.
@@ -58,7 +84,7 @@ impl Partner {
     }
 
     fn known(&self) -> std::sync::MutexGuard<'_, Known> {
-        self.0.lock().expect("never poisoned")
+        self.known.lock().expect("never poisoned")
     }
 }
 
@@ -66,15 +92,34 @@ impl Partner {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_partner_is_silent_once_its_next_word_is_overdue() {
+    #[tokio::test(start_paused = true)]
+    async fn a_partner_is_silent_once_its_next_word_is_overdue() {
         let (partner, now) = (Partner::default(), Instant::now());
-        assert!(partner.is_silent());
+        assert!(partner.is_replaced().await);
         partner.on_read(now, true);
         partner.on_read(now + SPEAKS_EVERY / 2, false);
-        assert!(!partner.is_silent());
+        assert!(!partner.is_replaced().await);
         partner.on_read(now + SPEAKS_EVERY, false);
-        assert!(partner.is_silent());
+        assert!(partner.is_replaced().await);
+    }
+
+    /// What a standby whose partner is silent decides, and after how many milliseconds, if this happens after 40.
+    async fn decision(event: impl FnOnce(&Partner)) -> (bool, u128) {
+        let (partner, began) = (Partner::default(), tokio::time::Instant::now());
+        partner.on_own_role(Role::Standby);
+        let later = async {
+            tokio::time::sleep(Duration::from_millis(40)).await;
+            event(&partner);
+        };
+        tokio::join!(async { (partner.is_replaced().await, began.elapsed().as_millis()) }, later).0
+    }
+
+    /// P2435.
+    #[tokio::test(start_paused = true)]
+    async fn a_standby_takes_a_silent_partners_calls_only_if_it_takes_over() {
+        assert_eq!(decision(|it| it.on_read(Instant::now(), true)).await, (false, 40));
+        assert_eq!(decision(|it| it.on_own_role(Role::Active)).await, (true, 40));
+        assert_eq!(decision(|it| it.on_own_role(Role::Waiting)).await, (false, 100));
     }
 
     #[test]

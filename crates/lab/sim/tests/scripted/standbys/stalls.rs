@@ -47,15 +47,36 @@ fn with_backlog() -> (Net, Pair) {
 }
 
 /// Whether the site serves on if its active machine dies this long after its standby began to stall.
+/// Either way, every key that it gave must be given again to a retry, and to the slave.
 fn survives_a_kill(stall: Micros, kill_after: Micros) -> bool {
     let (mut net, pair) = with_backlog();
-    let (before, now) = (net.ask(&pair).unwrap(), net.now());
+    let with_token = |token: Micros| pair.clone().with(|it| it.retry = Some(u128::from(token).to_be_bytes()));
+    let before = with_token(0);
+    let (mut given, now) = (vec![(net.ask(&before).unwrap(), before)], net.now());
     net.world().plan(now + 1, stall, Fault::Pause(A).at(Which::Standby));
-    call_for(&mut net, kill_after, 5 * MS, &pair);
-    net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+    let active = net.world().resolve(A, Which::Active);
+    let calls = Vec::from_iter((0..kill_after / (5 * MS)).map(|_| {
+        let call = with_token(net.now());
+        let id = net.world().call_machine(active, Request::Issue(call.request.clone()), Delivery::Whole);
+        net.wait(5 * MS);
+        (id, call)
+    }));
+    let killed = net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
     net.wait(20 * MS);
+    for (id, call) in calls {
+        if let Some(Ok(served)) = net.finish_asking(&call, id) {
+            given.push((served, call));
+        }
+    }
     let survives = is_served_within(&mut net, 3 * SECOND, &pair);
-    net.collect(&pair, &before).unwrap();
+    if !survives {
+        net.end(killed);
+        assert!(is_served_within(&mut net, 10 * SECOND, &pair));
+    }
+    for (served, call) in &given {
+        assert_eq!(net.ask(call).unwrap().keys, served.keys);
+        assert_eq!(net.collect(call, served).unwrap().keys, served.keys);
+    }
     survives
 }
 
@@ -86,22 +107,39 @@ fn a_cut_that_reaches_the_partner_first_would_not_stop_the_site() {
     open_bug("S2418", "the site has stopped", || assert_eq!(role, Role::Active, "the site has stopped"));
 }
 
-/// P2430.
-#[test]
-fn a_busy_machine_that_runs_late_is_replaced_as_soon_as_any() {
+/// Its active machine has 500 calls a second, and often runs 12 ms late.
+fn busy() -> (Net, Pair) {
     let (mut net, pair) = with_backlog();
-    let active = net.world().resolve(A, Which::Active);
     for _ in 0..50 {
         let now = net.now();
         net.world().plan(now + 1, 12 * MS, Fault::Pause(A).at(Which::Active));
         call_for(&mut net, 30 * MS, 2 * MS, &pair);
     }
-    let began = net.now();
+    (net, pair)
+}
+
+/// P2435.
+#[test]
+fn a_busy_machine_that_stalls_for_85_ms_keeps_its_role() {
+    let (mut net, pair) = busy();
+    let (active, now) = (net.world().resolve(A, Which::Active), net.now());
+    net.world().plan(now + 1, 85 * MS, Fault::Pause(A).at(Which::Active));
+    call_for(&mut net, SECOND, 2 * MS, &pair);
+    assert_eq!(net.world().resolve(A, Which::Active), active);
+    assert!(net.status(A).machine.covered);
+}
+
+#[test]
+fn a_busy_machine_that_runs_late_would_be_replaced_as_soon_as_any() {
+    let (mut net, _) = busy();
+    let (active, began) = (net.world().resolve(A, Which::Active), net.now());
     net.begin(Fault::Pause(A).at(Which::Active));
     while machine(&mut net, active.partner()).role == Role::Standby {
         net.wait(MS);
     }
-    assert!(net.now() < began + 75 * MS, "it took {} us", net.now() - began);
+    let took = net.now() - began;
+    assert!(took < 100 * MS, "{took} us");
+    open_bug("P2430", "it took", || assert!(took < 75 * MS, "it took {took} us"));
 }
 
 /// All that is sent over these lines in the next 60 ms arrives at the end of that. Returns whether the site stayed covered.
