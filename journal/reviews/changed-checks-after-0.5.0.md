@@ -1,18 +1,17 @@
 # Checks that changed after release 0.5.0
 
-A model that wrote none of these commits reviewed them, from `3fa2b11f` up to `baed068c`. It only read them, and ran nothing.
+A model that wrote none of these commits reviewed them, from `3fa2b11f` up to `9e2f576c`. It only read them, and ran nothing.
 Tests that only gained cases, and scripts that only went from "open" to "fixed", are left out. `.ci/run` only gained two programs for the scripts.
 
 ## Looser than before
 
 | Check | What changed | Verdict |
 |---|---|---|
-| The scripts of P2430, P2432, P2435 and S2700 | Half of the pairs, one fault for four or eight, and a quarter of the hub's load. They ignore a call that hangs. | Loosened. S2700 first showed as hangs, which nothing now checks. All four bugs stay open. |
+| The scripts of P2430, P2432, P2435 and S2700 | Half of the pairs, one fault for four or eight, and a quarter of the hub's load. | A lighter load than showed the bugs, which all stay open. A call that hangs still counts. |
 | T780's script | It expected P2201 alone | Loosened. It now lists 19 bugs that have only tests that cannot fail, and no other may join them. |
-| `test_needless_second_tries_have_a_budget` | Conditional tries do not count | As strict for full tries. Nothing bounds the two conditional ones. |
-| The scripts of S2417 and S2418 | Deleted for `standbys/stalls.rs` | Stricter on timing, but no retry under a token is checked after the takeover |
 | P2201's script | Replaced by one that needs only refusals | Narrower. Only a model of the gateway checks how much is still served in time. |
 | P460's two scripts | Replaced by one that needs only the alert | Narrower on real processes. The limit on silence is tighter, but checked only in virtual time. |
+| `a_busy_machine_that_runs_late_…` | Its 75 ms is now an expected failure, and it must keep to 100 ms | That part of P2430's fix was undone, since it made P2435 worse. The bug is listed as open. |
 | W2878's script | Deleted, as the manual's sentence was corrected | The promise is weaker, and the node is unchanged. The sentence was wrong, and no key was at risk. |
 
 ## As strict, or stricter
@@ -32,6 +31,8 @@ Tests that only gained cases, and scripts that only went from "open" to "fixed",
 | `a_peer_is_held_to_its_rate` | Keys are refused only once they have spent their half | As strict for the new rule, which lets voids and keys together reach 1.5 times the rate |
 | The gateway's search | A late retry by the slave, and keys for every pair at the end | Stricter |
 | The door's tests | Moved to `turns.rs`. The patient caller has 300 others. | Stricter |
+| `test_needless_second_tries_have_a_budget` | Conditional tries are counted apart | As strict for full tries, and a call may make two conditional ones |
+| The scripts of S2417 and S2418 | Deleted for `standbys/stalls.rs` | Stricter on timing. S2417's test checks every retry and key, and S2418's only the roles. |
 | P1330's script | An alert is no answer | Stricter |
 | `a_reply_that_timed_out_…` | It is marked L2452, and not L1200 | The same. L1200 keeps its own tests. |
 | The proxy's ring, and the partner's hints | They follow the new calls and constants | The same |
