@@ -6,10 +6,11 @@ Where each issue stands after the first round of fixes since 0.5.0. All eight ar
 
 1. **[W3080](bugs/W3080.md): a retry can still get a second key,** after four faults with one bad disk. It is in 0.5.0 too, and has a fix to try.
 2. Other losses and wrong answers with no attempt yet: [L2311](bugs/L2311.md), [W2310](bugs/W2310.md), [L2410](bugs/L2410.md), [K2407](bugs/K2407.md), [K3201](bugs/K3201.md), [W2741](bugs/W2741.md) and [W2598](bugs/W2598.md). [S3000](bugs/S3000.md)'s page has a possible loss past 2 GiB of deposits, by reading.
-3. **[W2321](bugs/W2321.md)'s fix costs availability.** Testers found two cases where it stopped tokens needlessly, and an older script a third. Those are mended, and others are likely.
-4. **No tester has tried the last fixes:** those of the testers' own finds, of the HSM's calls, of slow devices, and of `explain` and the alerts.
+3. **[K3220](bugs/K3220.md) is new since 0.5.0.** It came with P2820's fix, which stays, since one backlog stopping other pairs was worse. Its own fix needs a new message.
+4. **[W2321](bugs/W2321.md)'s fix costs availability.** Testers found two cases where it stopped tokens needlessly, and an older script a third. Those are mended, and others are likely.
+5. **No tester has tried** the fixes of the HSM's calls, the undoing of P2435's regression, or most fixes of the testers' own finds.
 
-No format has risen. The store has one new record, which only a crash during a copy leaves ([S3090](bugs/S3090.md)).
+No format has risen. Recorders keep one new fact ([S3221](bugs/S3221.md)). The store has one new record, which only a crash during a copy leaves ([S3090](bugs/S3090.md)).
 
 ## 80: losses and wrong answers
 
@@ -23,7 +24,7 @@ Every bold bug is fixed, with a test. So are K2322, K2503, K2852, K2875, W2874 a
 | 4. Each key's age | Not begun: K2531, K2403, K2441, K2532, K2853, K2857 and K2450 are open |
 | 5. Audit entries | Not begun |
 | 6. The README's list | Not met |
-| 7. The main job | See [the measurements](measurements/fixes-beside-0.5.0.md) |
+| 7. The main job | Not measured |
 
 ## 81: stops and backlogs
 
@@ -51,12 +52,12 @@ S2415, P460, P2670 and P2201 are fixed. P2428, S2420, S11, P3, P4, P410, P560 an
 
 ## 83: failover
 
-P2433, S2220 and P2437 are fixed. S2417, S2416 and P2430 are better, and still open: see [stalls and silence](decisions/stalls-and-silence.md). S2418, S2700, P2431, P2432, P2434 and P2435 are open.
+P2433, S2220 and P2437 are fixed. S2417 and S2416 are better, and still open: see [stalls and silence](decisions/stalls-and-silence.md). A quicker beat for busy machines made short stalls dear, and was undone. S2418, S2700, P2430, P2431, P2432, P2434 and P2435 are open.
 None of the five points is met. The heir's patches are in `unfinished/`, and have no model. The 1,000 nodes have not run.
 
 ## 84: speed
 
-Not begun. [The measurements](measurements/fixes-beside-0.5.0.md) have what the fixes cost.
+Not begun.
 
 ## 85: supply
 
@@ -77,9 +78,9 @@ Not begun. Each bug has a page and an expected failure.
 
 | Step | State |
 |---|---|
-| 1. Testers, pages and expected failures | Seven testers ran. Each found new bugs, and four found regressions in these fixes, which are mended. T780 names 19 bugs whose tests go by timing, where it named one. |
+| 1. Testers, pages and expected failures | Eight testers ran. The first seven each found new bugs, and four found regressions in these fixes, which are mended but for K3220. T780 names 19 bugs whose tests go by timing, where it named one. |
 | 2. Fixtures, and the code for 0.4.0 | The fixtures of 0.5.0 are in. That code is not deleted. |
-| 3. Fresh seeds | Of 10,000 on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md). |
+| 3. Fresh seeds | Of 10,000 on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md), with one that a fixer met. |
 | 4 and 5. Loose checks | [Listed](reviews/checks-to-restore.md), and not restored. [A model that wrote none](reviews/changed-checks-after-0.5.0.md) read the checks that changed. |
 | 6 to 10. The last check | Not due yet. Three upgrades from 0.5.0, back and up again under load, lost no key. |
 

@@ -340,6 +340,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3042](L3042.md): `backup` to a link or a pipe exits with 0, and the archive does not get there
 - [L3060](L3060.md): the proxy's new probes reset a connection whose sender has closed in order, and its last bytes are lost
 - [L3064](L3064.md): with real link devices, an apply from another directory still leaves a pod unable to start
+- [L3222](L3222.md): a key within a site that comes back to an old disk gets a lifetime that has since been lowered
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -994,6 +995,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3091](S3091.md) (**open**): a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
 - [S3093](S3093.md): while a peer is silent, a master that sends tokens has no bound on its keys, which grow for a whole lifetime
 - [S3220](S3220.md) (**open**): after a lost disk, keys are sent again at no more than 40 kB a second
+- [S3221](S3221.md): a new home that loses its disk doubts tokens that its own recorder has
 
 ## Not served in 200 ms, or not refused at once
 
