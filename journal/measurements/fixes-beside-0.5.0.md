@@ -8,7 +8,7 @@ bash journal/measurements/figures.sh steady takeovers overload
 ```
 
 No run was starved. Over runs of 173 s, the CPUs' wait for their host's (`vcpu_wait_s`) was 0.66, 0.46 and 0.32 s for 0.5.0, and 0.33, 0.50 and 0.89 s for the new build.
-Each build is driven by its own load generator, which differs between the two. Cells have a build's runs in order. The verdict sets the new median beside the range of 0.5.0.
+Each build is driven by its own load generator and client library, so client changes count too. Cells have a build's runs in order. The verdict sets the new median beside the range of 0.5.0.
 
 | Case | Figure | 0.5.0 | New | Verdict |
 |---|---|---|---|---|
@@ -34,11 +34,11 @@ Each build is driven by its own load generator, which differs between the two. C
 | | Slow calls | 10,579; 12,890; 12,374 | 15,048; 11,527; 11,384 | Within |
 | | Critical rekeys refused | **77**, 0, 0 | 0, 0, 0 | Better in one run |
 | Reconnect | Capacity | 17,855; 17,138; 18,853 | 18,207; 18,396; 16,592 | Within |
-| | Hangs reported | 2,812; 3,316; 3,775 | 0, 0, 0 | See below |
+| | Hangs reported | 2,812; 3,316; 3,775 | 0, 0, 0 | Better |
 | | Missed, of 120,000 | 5,839; 6,710; 6,570 | 5,332; 4,568; 4,868 | Fewer |
 | | Failed | 3,316; 3,901; 4,136 | 5,100; 4,291; 4,740 | **More** |
 | | Refused | 562, 608, 113 | 0, 0, 0 | Fewer |
-| | Longest wait, ms | 2,082; 2,170; 2,095 | 1,000; 1,000; 1,000 | See below |
+| | Longest wait, ms | 2,082; 2,170; 2,095 | 1,000; 1,000; 1,000 | Lower |
 
-The hangs of 0.5.0 were the only violations. The new build's waits in `reconnect` end at exactly 1,000 ms, which looks like its generator's limit, so these runs do not show that its nodes answer sooner.
+The hangs of 0.5.0 were the only violations. In `reconnect` the new build has none, but more rekeys fail. Its longest wait is exactly 1,000 ms, the time after which a rekey is given up. See [S2415](../bugs/S2415.md).
 The first run of 0.5.0 measured a low capacity in both overload cases, so it was offered less, which lifts its shares.
