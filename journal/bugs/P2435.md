@@ -33,10 +33,12 @@ These are the rekeys that each stall missed, at 4,700 a second, with release bui
 |---|---|---|---|
 | With both causes, in three runs | 123 to 295 | 0 to 298 | 0 to 157 |
 | 0.5.0 beside it | 0 to 1 | 0 to 205 | 0 to 1,181 |
-| With neither, in two runs | 0 to 1 | 0 | 0 |
+| With neither, in three runs | 0 to 1 | 0 to 88 | 0 |
 | 0.5.0 beside it | 0 | 0 to 30 | 0 to 29 |
+| With neither, at 8,000 a second, in three runs | 0 to 1 | 0 to 701 | 0 |
+| 0.5.0 beside it | 0 to 1,449 | 0 to 1,462 | 0 to 6,009 |
 
-The host was quieter for the last two rows.
+The host was quieter after the first two rows, and its noise is as large as the differences. With the second fix alone, 14 of 15 stalls missed nothing and one missed 947. So the gain of undoing the beat is sure only in virtual time.
 
 **Cost.** A busy machine's death is found after about 95 ms again, not 70. A conditional try's own 200 ms begin after it has been held.
 
