@@ -1,6 +1,6 @@
 //! Joins the gateway to the node's API.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use keybraid_config::Loaded;
@@ -108,24 +108,30 @@ impl Api {
     }
 }
 
-/// Checks `gateway.toml` against the foreign applications at this node.
+/// Checks `gateway.toml` against the foreign applications at this node. It names a fault for each peer that has one.
 pub fn check_peers(config: &Loaded, state: &keybraid_gateway::State) -> anyhow::Result<()> {
-    let peers = state.failing_peers();
+    let (peers, mut faults) = (state.failing_peers(), BTreeMap::new());
     for (name, enrolment, peer) in config.directory.foreign_here() {
-        anyhow::ensure!(
-            peers.contains_key(&*one_spelling(peer)),
-            "{name:?} is behind {peer:?}, which this machine lacks. Each of the node's machines needs a gateway.toml \
-             with that peer, beside its node.toml"
-        );
+        let spelt = one_spelling(peer);
+        if !peers.contains_key(&*spelt) {
+            let fault = format!(
+                "{name:?} is behind {peer:?}, which this machine lacks. Each of the node's machines needs a gateway.toml \
+                 with that peer, beside its node.toml"
+            );
+            faults.insert(peer, fault);
         // After `finalise`, only an enrolment gives version 4 IDs.
-        anyhow::ensure!(
-            !config.formats.allows(AFTER_0_4)
-                || config.directory.has_version_4_ids(enrolment)
-                || !state.is_set_to_version_4(&one_spelling(peer)),
-            "`version_4_ids` in gateway.toml no longer has any effect, and {name:?} is enrolled without it. Delete that \
-             line. If {peer:?} needs such IDs, revoke {name:?} and enrol it again with --version-4-ids"
-        );
+        } else if config.formats.allows(AFTER_0_4)
+            && !config.directory.has_version_4_ids(enrolment)
+            && state.is_set_to_version_4(&spelt)
+        {
+            let fault = format!(
+                "`version_4_ids` in gateway.toml no longer has any effect, and {name:?} is enrolled without it. Delete that \
+                 line. If {peer:?} needs such IDs, revoke {name:?} and enrol it again with --version-4-ids"
+            );
+            faults.insert(peer, fault);
+        }
     }
+    anyhow::ensure!(faults.is_empty(), Vec::from_iter(faults.into_values()).join("\n"));
     Ok(())
 }
 
