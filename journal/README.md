@@ -204,6 +204,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [figures-before-0.5.0](measurements/figures-before-0.5.0.md): what the manual had for 0.3.0, 0.4.0 and later development builds.
 - [release-0.5.0](measurements/release-0.5.0.md): that release beside 0.4.0 and the baseline, with every run.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Tidewater on 118 machines, beside their limit, and pushed until it breaks.
+- [fixes-beside-0.5.0](measurements/fixes-beside-0.5.0.md): steady load, takeovers and overload, before and after the next fixes.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.

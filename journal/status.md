@@ -8,7 +8,7 @@ Where each issue stands after the first round of fixes since 0.5.0. All eight ar
 2. Other losses and wrong answers with no attempt yet: [L2311](bugs/L2311.md), [W2310](bugs/W2310.md), [L2410](bugs/L2410.md), [K2407](bugs/K2407.md), [K3201](bugs/K3201.md), [W2741](bugs/W2741.md) and [W2598](bugs/W2598.md). [S3000](bugs/S3000.md)'s page has a possible loss past 2 GiB of deposits, by reading.
 3. **[K3220](bugs/K3220.md) is new since 0.5.0.** It came with P2820's fix, which stays, since one backlog stopping other pairs was worse. Its own fix needs a new message.
 4. **[W2321](bugs/W2321.md)'s fix costs availability.** Testers found two cases where it stopped tokens needlessly, and an older script a third. Those are mended, and others are likely.
-5. **No tester has tried** the fixes of the HSM's calls, the undoing of P2435's regression, or most fixes of the testers' own finds.
+5. **No tester has tried** the fixes of the HSM's calls or of slow devices, the undoing of P2435's regression, or most fixes of the testers' own finds.
 
 No format has risen. Recorders keep one new fact ([S3221](bugs/S3221.md)). The store has one new record, which only a crash during a copy leaves ([S3090](bugs/S3090.md)).
 
@@ -24,7 +24,7 @@ Every bold bug is fixed, with a test. So are K2322, K2503, K2852, K2875, W2874 a
 | 4. Each key's age | Not begun: K2531, K2403, K2441, K2532, K2853, K2857 and K2450 are open |
 | 5. Audit entries | Not begun |
 | 6. The README's list | Not met |
-| 7. The main job | Not measured |
+| 7. The main job | `drill steady` [missed nothing](measurements/fixes-beside-0.5.0.md) in three runs on 8 cores. It has not run with standbys. |
 
 ## 81: stops and backlogs
 
@@ -45,7 +45,7 @@ S2415, P460, P2670 and P2201 are fixed. P2428, S2420, S11, P3, P4, P410, P560 an
 
 | Done when | State |
 |---|---|
-| 1. No hang in a reconnection | Met without standbys. With them, some hundreds of calls still hang (S11). |
+| 1. No hang in a reconnection | Met without standbys, though more rekeys fail at once instead. With them, some hundreds of calls still hang (S11). |
 | 2. Twice capacity | Our clients are served about twice as much. Other callers gain nothing. Not met. |
 | 5. A gateway | It serves about its capacity in time, on a busy host |
 | 3, 4, 6 and 7 | Not met, or not measured |
@@ -57,7 +57,7 @@ None of the five points is met. The heir's patches are in `unfinished/`, and hav
 
 ## 84: speed
 
-Not begun.
+Not begun. [The fixes cost nothing measurable](measurements/fixes-beside-0.5.0.md) in steady load. Takeovers' tails were longer, and one run of three missed 8 rekeys. That was before P2435's regression was undone, so measure it again.
 
 ## 85: supply
 
@@ -78,9 +78,9 @@ Not begun. Each bug has a page and an expected failure.
 
 | Step | State |
 |---|---|
-| 1. Testers, pages and expected failures | Eight testers ran. The first seven each found new bugs, and four found regressions in these fixes, which are mended but for K3220. T780 names 19 bugs whose tests go by timing, where it named one. |
+| 1. Testers, pages and expected failures | Eight testers ran. Seven found new bugs, and four found regressions in these fixes, which are mended but for K3220. T780 names 19 bugs whose tests go by timing, where it named one. |
 | 2. Fixtures, and the code for 0.4.0 | The fixtures of 0.5.0 are in. That code is not deleted. |
-| 3. Fresh seeds | Of 10,000 on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md), with one that a fixer met. |
+| 3. Fresh seeds | Of 10,000 on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md). |
 | 4 and 5. Loose checks | [Listed](reviews/checks-to-restore.md), and not restored. [A model that wrote none](reviews/changed-checks-after-0.5.0.md) read the checks that changed. |
 | 6 to 10. The last check | Not due yet. Three upgrades from 0.5.0, back and up again under load, lost no key. |
 
