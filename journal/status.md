@@ -80,7 +80,7 @@ Not begun. Each bug has a page and an expected failure.
 |---|---|
 | 1. Testers, pages and expected failures | Eight testers ran. Seven found new bugs, and four found regressions in these fixes, which are mended but for K3220. T780 names 19 bugs whose tests go by timing, where it named one. |
 | 2. Fixtures, and the code for 0.4.0 | The fixtures of 0.5.0 are in. That code is not deleted. |
-| 3. Fresh seeds | Of 10,000 on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md). |
+| 3. Fresh seeds | None of 10,000 failed on `749389c6`, the last build. Of 10,000 others on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md). |
 | 4 and 5. Loose checks | [Listed](reviews/checks-to-restore.md), and not restored. [A model that wrote none](reviews/changed-checks-after-0.5.0.md) read the checks that changed. |
 | 6 to 10. The last check | Not due yet. Three upgrades from 0.5.0, back and up again under load, lost no key. |
 
