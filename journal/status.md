@@ -12,6 +12,30 @@ Where each issue stands after the first round of fixes since 0.5.0. All eight ar
 
 No format has risen. Recorders keep one new fact ([S3221](bugs/S3221.md)). The store has one new record, which only a crash during a copy leaves ([S3090](bugs/S3090.md)).
 
+## Remainders with no test
+
+Each is only described on its page, and still needs an expected failure and its own line among the known issues.
+
+| Page | What is left |
+|---|---|
+| [W2321](bugs/W2321.md) | **A wrong answer:** after three faults, a retry gets an earlier try's keys. It is known by reading. |
+| [P3022](bugs/P3022.md) | Beside a recovery node of 0.5.0, a good key can briefly get a final refusal |
+| [S3076](bugs/S3076.md), [S3077](bugs/S3077.md) | Narrow cases in which tokens are still refused |
+| [S3090](bugs/S3090.md) | A standby that crashed during a copy cannot go straight back to 0.5.0 |
+| [L3064](bugs/L3064.md) | An apply from another directory removes a pod's `gateway.toml` |
+| [P3062](bugs/P3062.md) | Java and Rust still judge some rare certificates differently |
+| [S3046](bugs/S3046.md) | `tunnel --check` passes a value that strongSwan refuses |
+| [W2400](bugs/W2400.md) | Only one of its nine seeds is a test, and 3301676383546 is not traced |
+
+## What the checks lack
+
+- **Not every new test was seen to fail without its fix.** Among those are the tests of W2321, W2851, L2856, K2871, W3020, W3026, P2591, P2823, S2822, S2422, P2437, P2433, P2670, S3090, T2462, W2893, W2895 and W2896.
+- Most pages of the smaller fixes state no cost, and no fix's cost was benchmarked by itself.
+- A2402, L2405, L2411 and L2414 would not show, and have no test. K2409, P2429, P2436, S2419 and S2427 have no page.
+- **Fifteen scripts that go by timing showed their bugs in four runs of four,** so try each as one that must show: A2408, P2430, P2431, P2435, P2455, P2734, S2121, S2421, S2700, S3001, S3002, S3003, W2457, W2891 and W2892. W2892's had failed to once before. P2432's has never shown its bug.
+- A second model read each shortened check, and found no limit relaxed. Two cover less. The clients' suite counts conditional tries apart, with a cap of their own. The search no longer calls a copy for a slave that it would not admit, which only the first model confirmed of the daemon.
+- Some fixes make a promise weaker: a pair may hold four quotas, a batch's `dec_keys` may wait 100 ms on a full line, tokens may wait an hour after `--stopped`, and a master's extensions lost 23 bytes. W2878 was closed by correcting the manual.
+
 ## 80: losses and wrong answers
 
 Every bold bug is fixed, with a test. So are K2322, K2503, K2852, K2875, W2874 and W2763, and the new L3023, K3021, K3024, W3020 and W3026.
