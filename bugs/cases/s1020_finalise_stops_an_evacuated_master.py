@@ -21,7 +21,7 @@ def while_its_old_home_is_down(control: bool) -> Faults:
         net.kill("west")
 
         def finalise() -> None:
-            stage("has protocol 6" in net.admin("finalise", "--force").stdout, "the network is finalised")
+            stage("The network has protocol" in net.admin("finalise", "--force").stdout, "the network is finalised")
 
         if control:
             finalise()

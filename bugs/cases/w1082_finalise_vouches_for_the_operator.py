@@ -22,7 +22,7 @@ def that_a_running_node_has_stopped(control: bool) -> Faults:
         net.must("move", "alice", "--node", "east")
         ways["west"].is_cut = not control
         stage(
-            "has protocol 6" in net.admin("finalise", "--force").stdout,
+            "The network has protocol" in net.admin("finalise", "--force").stdout,
             "the network is finalised",
         )
         ways["west"].is_cut = False

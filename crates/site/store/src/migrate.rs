@@ -19,7 +19,7 @@ use crate::packs::Packs;
 pub const OLDEST_FORMAT: i32 = 2;
 
 /// The last that this release knows. Those past the last step only add kinds of record or entry.
-pub const FORMAT: i32 = 7;
+pub const FORMAT: i32 = 8;
 
 /// The first in which journals have headers, and the trail's rows have seals.
 pub const SEALED_FORMAT: i32 = 5;

@@ -9,7 +9,7 @@ use super::*;
 
 #[tokio::test]
 async fn a_folder_keeps_its_format_until_its_first_start_after_finalise() {
-    let released = Released::of_0_4_0().await;
+    let released = Released::of_0_5_0().await;
     let start = || Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
     let formats = || {
         let folders = released.machines.iter().map(|it| released.path(&format!("machines/{it}/data")));
@@ -18,7 +18,7 @@ async fn a_folder_keeps_its_format_until_its_first_start_after_finalise() {
     let (_links, first) = (released.start("links", "links"), start());
     until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
     until("it is in force", async || released.run("admin finalise").code == Some(0)).await;
-    assert_eq!(formats(), [6].into());
+    assert_eq!(formats(), [7].into());
 
     drop(first);
     let _nodes = start();

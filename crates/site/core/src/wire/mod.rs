@@ -54,7 +54,11 @@ pub use crate::encoding::Unreadable;
 pub use hello::*;
 
 /// The last that this release speaks. Raise it for a new kind or field, which an older node would skip in silence.
-pub const PROTOCOL_VERSION: u32 = AFTER_0_4;
+pub const PROTOCOL_VERSION: u32 = AFTER_0_5;
+
+/// The first after release 0.5.0's. Whatever that release could not read or act on, whether sent, stored or signed, waits
+/// until this is [in force](crate::Topology::allows). Only the sender asks, since the receiver may hear of `finalise` later.
+pub const AFTER_0_5: u32 = 7;
 
 /// The first after release 0.4.0's. Whatever that release could not read or act on, whether sent, stored or signed, waits
 /// until this is [in force](crate::Topology::allows).
