@@ -3,7 +3,7 @@
 **Known issue.** An active machine whose own interface loses 5% to 30% of its packets can drop its healthy standby, and then misses rekeys until that is back in step.
 
 **Found by** a model testing the fix of [S79](S79.md) in the simulator. At 20%, the lossy machine was still active after 7 of 60 spells of 2 s, and 96 rekeys were missed. At 40% it never was.
-At 60% it always yields, but too late for 1 or 2 rekeys in 60 spells, by the luck of the draw. One took 295 ms. That case of the test is expected to fail too.
+At 60% it always yields, but too late for up to 3 rekeys in 60 spells, by the luck of the draw, and for 1.4 on average. One took 295 ms. That case of the test is expected to fail too.
 
 **Cause.** Such a machine passed one roll call by luck about once in ten. It now pings each peer up to eight times in turn, for at most 3 ms. Rekeys missed in 180 spells:
 

@@ -4,6 +4,7 @@
 //! costs ten times the states or more.
 
 mod commits;
+mod confirmations;
 mod explore;
 mod grants;
 mod order;

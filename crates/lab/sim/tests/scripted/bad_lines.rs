@@ -245,17 +245,21 @@ fn a_lossy_standby_never_takes_the_node() {
     assert!(heavy.1 + misses <= 1, "P52 is far rarer than that");
 }
 
-/// It takes a run of bad luck, which one spell in some hundreds has. This stops at the first.
+/// It takes a run of bad luck, which one spell in some thousands has. This stops at the first.
 #[test]
 fn no_spell_of_loss_at_a_standby_would_cost_a_rekey() {
     let mut losses = (0..100).map(|step| 0.4 + f64::from(step) / 10_000.0);
     let costly = losses.find(|loss| lossy_spells(Target::Standby, *loss).1 > 0);
-    open_bug("P52", "was missed", || assert_eq!(costly, None, "a rekey was missed"));
+    timing_bug("P52", "was missed", || assert_eq!(costly, None, "a rekey was missed"));
 }
 
 #[test]
 fn a_lossy_active_machine_loses_it() {
-    timing_bug("P51", "left: (0, 1)", || assert_eq!(lossy_spells(Target::Active, 0.6), (0, 0)));
+    // Any change to the messages draws other losses, and one draw can cost three rekeys.
+    let draws = [0.6, 0.6001, 0.6002, 0.6003, 0.6004, 0.6005].map(|loss| lossy_spells(Target::Active, loss));
+    let (wins, misses) = draws.iter().fold((0, 0), |sum, draw| (sum.0 + draw.0, sum.1 + draw.1));
+    assert!(wins == 0 && misses <= 2 * draws.len() as u32, "P51 is rarer than that: {draws:?}");
+    timing_bug("P51", "were late", || assert_eq!(misses, 0, "rekeys were late"));
     let (_, misses) = lossy_spells(Target::Active, 0.2);
     open_bug("P51", "were missed", || assert_eq!(misses, 0, "rekeys were missed"));
 }

@@ -110,6 +110,14 @@ fn a_machine_that_is_taken_over_from_during_its_sync_sends_no_id_below_its_succe
     }
 }
 
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "with syncs of")]
+fn trusting_a_word_that_came_before_the_own_sync_ended_is_caught() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TrustOldWord));
+    a_machine_that_is_taken_over_from_during_its_sync_sends_no_id_below_its_successors();
+}
+
 #[test]
 fn a_trial_of_each_kind_gives_no_wrong_answer() {
     for seed in SLOW_DISK_SEEDS..SLOW_DISK_SEEDS + 21 {

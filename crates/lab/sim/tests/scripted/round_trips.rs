@@ -1,0 +1,123 @@
+//! How many round trips and messages a call takes, on lines like those between separate machines.
+
+use keybraid_bugs::open_bug;
+use keybraid_core::wire::{MachineMessage, Packet};
+use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, SECOND, Side};
+use keybraid_sim::world::{Cut, Delivery, Fault, Request, Which};
+
+use crate::net::*;
+
+const TRIP: Micros = 2400;
+const SYNC: Micros = 700;
+
+fn apart(standbys: &[NodeId]) -> Net {
+    let mut net = Net::warm();
+    standbys.iter().for_each(|node| net.world().add_standby(*node));
+    net.world().set_round_trip(TRIP);
+    net.world().sync_time = SYNC;
+    net.rekey_for(5 * SECOND, &Pair::a_to_b());
+    net
+}
+
+fn with_token(number: u8) -> Pair {
+    Pair::a_to_b().with(|it| it.retry = Some([number; 16]))
+}
+
+#[derive(Debug, PartialEq)]
+struct Cost {
+    took: Micros,
+    to_partners: u64,
+    /// Both ways.
+    with_recorders: usize,
+}
+
+impl Cost {
+    fn of<T>(net: &mut Net, call: impl FnOnce(&mut Net) -> T) -> (Self, T) {
+        let (began, to_partners, sent) = (net.now(), net.world().work.to_partners, net.sent.len());
+        let answer = call(net);
+        let is_of_recorder = |it: &&Sent| matches!(it.packet, Packet::Machine(MachineMessage::Recorder(_)));
+        let cost = Self {
+            took: net.now() - began,
+            to_partners: net.world().work.to_partners - to_partners,
+            with_recorders: net.sent[sent..].iter().filter(is_of_recorder).count(),
+        };
+        (cost, answer)
+    }
+
+    /// The median time, and the fewest messages, since other work adds its own.
+    fn typical(mut costs: Vec<Self>) -> Self {
+        costs.sort_by_key(|it| it.took);
+        Self {
+            took: costs[costs.len() / 2].took,
+            to_partners: costs.iter().map(|it| it.to_partners).min().unwrap(),
+            with_recorders: costs.iter().map(|it| it.with_recorders).min().unwrap(),
+        }
+    }
+}
+
+/// Of `enc_keys` and of `dec_keys`, when no calls overlap.
+fn costs(net: &mut Net, pair: impl Fn(u8) -> Pair) -> [Cost; 2] {
+    let (mut asks, mut collections) = (Vec::new(), Vec::new());
+    for pair in (0..101).map(pair) {
+        net.wait(7 * MILLISECOND);
+        let (cost, keys) = Cost::of(net, |net| net.ask(&pair).unwrap());
+        asks.push(cost);
+        collections.push(Cost::of(net, |net| net.collect(&pair, &keys).unwrap()).0);
+    }
+    [asks, collections].map(Cost::typical)
+}
+
+/// The application's round trip, and the standby's with its sync.
+const ONE_WORD: Cost = Cost { took: 2 * TRIP + SYNC, to_partners: 2, with_recorders: 0 };
+
+#[test]
+fn the_standbys_report_of_a_commit_confirms_its_replies() {
+    assert_eq!(costs(&mut apart(&[A, B]), |_| Pair::a_to_b()), [ONE_WORD, ONE_WORD]);
+}
+
+#[test]
+fn a_token_takes_two_more_trips() {
+    let issue = Cost { took: 4 * TRIP + SYNC, to_partners: 5, with_recorders: 2 };
+    assert_eq!(costs(&mut apart(&[A, B]), with_token), [issue, ONE_WORD]);
+}
+
+#[test]
+fn a_machine_with_no_standby_asks_its_recorder_once() {
+    let once = || Cost { took: 2 * TRIP + SYNC, to_partners: 0, with_recorders: 2 };
+    assert_eq!(costs(&mut apart(&[]), |_| Pair::a_to_b()), [once(), once()]);
+}
+
+/// The active machine is paused `after` a call was made, and then cut off. Returns its answer, once its heir has served.
+fn answer_after_takeover(net: &mut Net, after: Micros) -> Reply {
+    let (pair, active, first) = (Pair::a_to_b(), MachineId::first(A), Which::Side(Side::First));
+    let ask = |net: &mut Net, machine| {
+        net.world().call_machine(machine, Request::Issue(pair.request.clone()), Delivery::Whole)
+    };
+    net.rekey(&pair);
+    let earlier = ask(net, active);
+    net.wait(after);
+    let pause = net.begin(Fault::Pause(A).at(first));
+    net.wait(TRIP);
+    net.begin(Fault::Cut(A, Cut::Everyone).at(first));
+    let later = ask(net, active.partner());
+    net.finish_asking(&pair, later).unwrap().unwrap();
+    net.end(pause);
+    // The scripts' checker would take the two calls to have come one after the other.
+    net.within(DEADLINE, |net| net.answers.contains_key(&earlier));
+    net.answers.remove(&earlier).flatten().unwrap()
+}
+
+#[test]
+fn a_report_that_waited_through_a_pause_confirms_nothing() {
+    let answer = answer_after_takeover(&mut apart(&[A]), ONE_WORD.took - TRIP / 4);
+    assert!(refusal(&answer).is_some());
+}
+
+/// Its own disk is the slower one, so it asks for a confirmation, which is on its way as the pause begins.
+#[test]
+fn a_call_that_overlaps_a_takeover_would_get_no_keys_from_the_old_machine() {
+    let (mut net, sync_time) = (apart(&[A]), 2 * TRIP);
+    net.begin(Fault::SlowDisk { node: A, sync_time }.at(Which::Side(Side::First)));
+    let answer = answer_after_takeover(&mut net, 2 * TRIP + sync_time - TRIP / 4);
+    open_bug("W3300", "it gave keys", || assert!(answer.is_err(), "it gave keys after its heir had"));
+}
