@@ -1,7 +1,5 @@
 # W2741: in a pod, a node whose sync has failed is restarted on the same disk, and `status` is clean
 
-**Known issue.** No fix has landed.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** OPS58 holds a node down after a write that could not be made durable, and `docs/storage.md` says that it never retries, since the kernel may have dropped the data. The manifests (OPS73) have no such stop.
@@ -18,8 +16,10 @@
 
 **Cause, traced.** Only `RestartPreventExitStatus=1` in `packaging/keybraid-node.service` keeps the rule. `crates/site/node/src/command.rs` sets that code, and the next start knows nothing of it.
 
-**Fix.** On a failed write, leave a mark outside the data's disk, such as in an `emptyDir` in memory, which outlasts a container's restart. With that mark, refuse to start, or raise an alarm and treat the disk as an old one.
+**Fix.** A node that stops on a failed write leaves the file `disk-failure` in `RUNTIME_DIRECTORY`, and refuses to start while that is there. The manifests give each pod such a folder in memory, which outlasts a container's restart and goes with the pod. Systemd erases a unit's as that stops, so nothing changes there.
 
-**Elsewhere.** By reading, the container image under any restart policy.
+**Elsewhere.** The container image had the same gap under any restart policy, and now names a folder in the container's own layer. That was not run, since the image has never been built. With a read-only root, mount a folder there.
+
+**Cost.** A pod whose disk has failed or filled stays down until it is deleted. Neither the data folder's own disk nor a new alarm is used: the first has just failed, and 0.5.0's commands could not read the second.
 
 **Test.** `bugs/cases/w2741_restart_hides_a_failed_sync.py`.

@@ -141,5 +141,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
     }
-    crate::run(&args.config, args.data.as_deref(), args.crowded).map(|()| ExitCode::SUCCESS)
+    crate::systemd::unless_disk_has_failed(|| crate::run(&args.config, args.data.as_deref(), args.crowded))
+        .map(|()| ExitCode::SUCCESS)
 }

@@ -66,6 +66,8 @@ spec:
           command: [keybraidd, --config, /etc/keybraid/node/node.toml, --data, /var/lib/keybraid/data]
           env:
             - { name: KEYBRAID_SECRET, value: "${NAME}" }
+            # A node whose disk has failed leaves a mark there, and stays down until its pod is deleted.
+            - { name: RUNTIME_DIRECTORY, value: /run/keybraid }
           ports:
             - { name: api, containerPort: ${API} }
             - { name: peers, containerPort: ${PEERS} }
@@ -95,9 +97,12 @@ spec:
           volumeMounts:
             - { name: bundle, mountPath: /etc/keybraid/node, readOnly: true }
             - { name: data, mountPath: /var/lib/keybraid }
+            - { name: run, mountPath: /run/keybraid }
       volumes:
         - name: bundle
           secret: { secretName: "${NAME}", defaultMode: 288${ITEMS} }
+        - name: run
+          emptyDir: { medium: Memory, sizeLimit: 1Mi }
   # Leave these out of snapshots and backups, since key that is restored may have been used.
   volumeClaimTemplates:
     - metadata: { name: data }
