@@ -122,11 +122,9 @@ impl Ledger {
     }
 
     /// Whether such a key is to wait for its next wrap. Its last recovery node may be able to open the one that it has.
-    /// And beside a standby, link key is better spent on bringing it to a slave that has moved.
     pub fn keeps_wrap(&self, env: &Env, held: &HeldKey) -> bool {
         let Some(slave) = held.stored.issued.as_ref().map(|it| &it.slave) else { return false };
         !self.lacks_wrap_for(env, held, None) && self.awaits_heir(env, slave)
-            || !Self::needs_wraps(env) && env.config.moves.home(slave).is_some_and(|home| home != env.me())
     }
 
     /// Whether this slave has a recovery node that could not open a new wrap.
