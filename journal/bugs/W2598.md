@@ -1,6 +1,6 @@
 # W2598: a peer's key is taken under an ID that one of our own pairs has, so one ID goes to two pairs
 
-**Known issue.** No fix has landed.
+**Known issue.** Every fix needs a new protocol, or ends the service of honest peers.
 
 **Found by** a model testing gateways and devices.
 
@@ -18,6 +18,16 @@
 
 **Cause (read).** `vet` (`crates/site/gateway/src/import.rs`) asks only the registers, which list only IDs that have crossed. K664's page named this case as "read, not run", and its fix left it out.
 
-**Fix.** Answer `failed` to an ID that is recognisably of this network. Another Keybraid's IDs have the same layout, so that needs something in an ID that names its network. Otherwise, state the limit in both places.
+**Why it stays.** A gateway must either tell our IDs from an honest peer's by their bits, or look each one up.
+
+| Way | What stands against it |
+|---|---|
+| Refuse an ID with our layout and one of our nodes' numbers | Every Keybraid numbers its nodes from 0 and takes its serials from the clock, and the tag is random to a gateway. So this refuses all keys of any peer that is a Keybraid. |
+| Name the network in new IDs, or export keys under another layout | A peer of 0.5.0 still sends IDs that look like ours, and must be served. So must the peer that copies one, since the two calls are the same bytes. A setting for each peer would be a feature. |
+| Mark every such key as a possible repeat | The mark would be on all of an honest Keybraid's keys, and plain clients ignore it |
+| Enter our own IDs in the register | That is a round trip to other nodes in every `enc_keys`, which would then fail during a cut |
+| Ask the node that the ID names | It forgets a key once that is finished, and its trail goes with its disks. It would need a lasting, copied record of its serials, and a new message. Keys from a Keybraid would also stop whenever our node of the same number was down. |
+
+The harm is bounded. The two keys have different bytes and different masters, and `dec_keys` names the master, so no slave is given one for the other. `docs/gateways.md` now lists this among what rests on the other operator.
 
 **Test.** `bugs/cases/w2598_peer_names_one_of_our_own_ids.py`.
