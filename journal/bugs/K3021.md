@@ -25,6 +25,6 @@ It also shows with no move of Alice's, and no token of hers: `west` is recovered
 
 **Cost.** If a recovered site comes back, and its applications are then moved away with its word, their keys within it wait whenever it is down, until it is retired. So they do after any other move.
 
-**Elsewhere.** If the site is lost with no recovery, an old copy is still believed ([K3201](K3201.md)).
+**Elsewhere.** If the site is lost with no recovery, an old copy was still believed ([K3201](K3201.md)).
 
 **Test.** `an_older_deed_opens_no_key_that_its_running_source_has_closed` in `crates/lab/sim/tests/scripted/recovery/heirlooms.rs`.

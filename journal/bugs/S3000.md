@@ -1,7 +1,5 @@
 # S3000: once a backlog has filled a site's recorders, its calls with tokens stop for good
 
-**Known issue.** It takes about three million waiting keys, or more with short names.
-
 **Found by** a model testing the system's limits.
 
 **Promise.** SVC33, B7, B9. The manual's only limit on a backlog is 5,242,880 keys (SVC21), which gives `quota` to that stock alone. It does not state the recorder's 2 GiB.
@@ -22,8 +20,12 @@ With four nodes and 4,500,000 keys, all of west's pairs, a critical one too, wer
 
 **Cause** (read; sizes measured). `Recordings::on_record` (`core/src/machine/replication/recorder/recordings.rs`) returns at once if `recording.bytes > MAX_BYTES`. So it also drops deletions, and the opening of a new session, whose sweep would erase the stale facts. Only `on_view` frees them, for a view that lists the machine nowhere. But a former recorder stays listed until a later one is whole, and none can be. `load` counts the same bytes again at a start. The node knows nothing of the limit, so it never refuses the calls that reach it.
 
-**A fix to try.** Have the source count its facts' bytes, and answer `quota` to the masters that hold the most, below the recorder's limit. Let a full recorder take deletions and a new session's sweep, and refuse only growth. Raise an alarm, and state the limit.
+**Fix.** A source counts what its deeds would take at a recorder, and looks at the sum once a second. From 2 GiB, only pairs that hold up to 256 keys have room. The rest get `quota` with its alarm, and are slowed as any full pair is. From 3 GiB every pair gets `quota`.
+A recorder now holds up to 5 GiB of one node's, so a new copy fits beside a stale one, and so does a recorder that 0.5.0 had filled. Past that it refuses only the entries that would add to it, so deletions and a new session's sweep go on.
 
-**Elsewhere.** `MOST_BYTES` in `stock/ledger/reclaiming.rs` is another 2 GiB that honest deposits can reach: about a million keys of 8,192 bits within a site. By reading, a node that has lost its disk then takes that keeper to have given all, so the rest of those keys are lost unless another has their deeds. It was not run.
+**Elsewhere.** A node that fetched its deposits stopped after 2 GiB, and took that keeper to have given all. By reading, the rest of those keys were then lost. It now counts only the deeds that stay unchecked in its memory, against the same 5 GiB. A keeper that passes that counts as silent, so no key is denied on its word.
 
-**Test.** `a_full_recorder_would_still_take_a_deletion`, in `crates/site/core/src/machine/replication/recorder/recordings.rs`. It shows why the stop lasts. The whole case needs 15 GB.
+**Cost.** Two additions each time that a key changes. A lying node can cost its recorder 5 GiB, where it was 2.
+
+**Tests.** `a_full_recorder_refuses_only_growth` in `machine/replication/recorder/recordings.rs`, and those at the ends of `stock/ledger/deeds.rs` and `stock/ledger/reclaiming.rs`, all in `crates/site/core/src`. Each sets a count in place of the gigabytes.
+The simulator also ran the whole case once, with a master's name of 60 kB. That master got `quota` from about 2 GiB of deeds on, the recorder stayed, and another pair's tokens were served throughout. It was not run again on real processes.

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
-use crate::{Debt, MachineId, Moves, NodeId, quorum, serials};
+use crate::quorum::{self, Memory};
+use crate::{Debt, MachineId, Moves, NodeId, serials};
 
 /// What one machine can say of an application's stay at some node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +34,12 @@ pub struct Testimony {
     /// The recorders of the view that `witnesses` is from.
     #[serde(default)]
     pub named_recorders: Vec<MachineId>,
+    /// That view names the sender's run as a witness.
+    #[serde(default)]
+    pub is_named: bool,
+    /// `None` from release 0.5.0.
+    #[serde(default)]
+    pub sender: Option<MachineId>,
 }
 
 impl Testimony {
@@ -97,7 +104,34 @@ impl Inquiry<'_> {
         recorders.extend(self.heard.iter().filter_map(|(_, said)| {
             said.recorder.filter(|it| !(names_any && said.named_recorders.contains(it)))
         }));
+        recorders.extend(self.forgetful_witnesses());
         (self.has_stopped && !has_answered).then(|| recorders.into_iter().collect())
+    }
+
+    /// Those that may have helped to choose a later view than any that is known, and so another recorder. As recorders
+    /// they are not whole, which puts the stay in doubt. One that is only silent is left out, or every retry would wait for it.
+    fn forgetful_witnesses(&self) -> Vec<MachineId> {
+        let voters =
+            |node| self.heard.iter().filter(move |(it, said)| *it == node && said.noted_ceiling.is_some());
+        let memory = |said: &Testimony| match said.witnesses {
+            None => Memory::Blank,
+            Some(_) if said.is_named => Memory::Unbroken,
+            Some(_) => Memory::Stored,
+        };
+        let best = |node| voters(node).map(|(_, said)| said).max_by_key(|said| memory(said));
+        let hiding = quorum::could_hide_successor(self.latest_witnesses().unwrap_or_default(), |node| {
+            best(node).map_or(Memory::Blank, memory)
+        });
+        let machine = |node: NodeId| match best(node) {
+            Some(said) => Some(said.sender.unwrap_or(node.into())),
+            None => self.retired.contains(&node).then(|| node.into()),
+        };
+        hiding.into_iter().filter_map(machine).collect()
+    }
+
+    fn latest_witnesses(&self) -> Option<&[NodeId]> {
+        let latest = self.heard.iter().filter_map(|(_, said)| said.witnesses.as_ref()).max();
+        latest.map(|(_, list)| list.as_slice())
     }
 
     /// The stay's [`ceiling`](crate::Stay::ceiling). It rests on what a restart of the node would.
@@ -135,8 +169,7 @@ impl Inquiry<'_> {
     ) -> Result<(), Unsettled> {
         let answered: BTreeSet<_> = voters.map(|(node, _)| *node).collect();
         // A majority of any earlier list would have named its successor.
-        let latest = self.heard.iter().filter_map(|(_, said)| said.witnesses.as_ref()).max();
-        for list in latest.map(|(_, list)| list.as_slice()).into_iter().chain([self.witnesses]) {
+        for list in self.latest_witnesses().into_iter().chain([self.witnesses]) {
             let asked = list.iter().copied().filter(|node| !self.retired.contains(node));
             let silent = Vec::from_iter(asked.clone().filter(|node| !answered.contains(node)));
             if !silent.is_empty() && silent.len() >= quorum::half(asked.count()) {

@@ -19,6 +19,29 @@ pub fn is_quorum(witnesses: &[NodeId], holds: impl Fn(NodeId) -> bool) -> bool {
     2 * count + usize::from(witnesses.first().is_none_or(|first| holds(*first))) > witnesses.len()
 }
 
+/// What a witness's note of a stopped node is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Memory {
+    /// It is silent, or has no note.
+    Blank,
+    /// It has restarted since its note's view, so its disk may be an old copy.
+    Stored,
+    /// That view names its run, which has forgotten nothing since.
+    Unbroken,
+}
+
+/// Those of a view's witnesses that together could have chosen a successor of which no note now tells. Empty if there
+/// are too few. One disk at a time may be an old copy, as for a [wide quorum](crate::view::register::Quorum::Wide).
+pub fn could_hide_successor(witnesses: &[NodeId], memory: impl Fn(NodeId) -> Memory) -> Vec<NodeId> {
+    let restarted = witnesses.iter().copied().filter(|it| memory(*it) == Memory::Stored);
+    let mut sets = [None].into_iter().chain(restarted.map(Some)).map(|old| {
+        Vec::from_iter(
+            witnesses.iter().copied().filter(|it| memory(*it) == Memory::Blank || Some(*it) == old),
+        )
+    });
+    sets.find(|set| is_quorum(witnesses, |it| set.contains(&it))).unwrap_or_default()
+}
+
 pub(crate) fn list_hash(witnesses: &[NodeId]) -> u64 {
     witnesses.iter().fold(1, |hash, witness| (hash ^ u64::from(witness.0)).wrapping_mul(0x100_0000_01b3))
 }
@@ -26,6 +49,21 @@ pub(crate) fn list_hash(witnesses: &[NodeId]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_quorum_of_blank_witnesses_and_one_old_disk_can_hide_a_view() {
+        use Memory::*;
+        let hiding = |memories: &[Memory]| {
+            let witnesses = Vec::from_iter((0..memories.len() as u16).map(NodeId));
+            Vec::from_iter(could_hide_successor(&witnesses, |it| memories[it.index()]).iter().map(|it| it.0))
+        };
+        assert_eq!(hiding(&[Unbroken, Blank, Stored]), [1, 2]);
+        assert_eq!(hiding(&[Unbroken, Blank, Blank]), [1, 2]);
+        assert_eq!(hiding(&[Stored, Unbroken]), [0]);
+        for sure in [&[][..], &[Unbroken, Blank], &[Unbroken, Unbroken, Blank], &[Stored; 3]] {
+            assert!(hiding(sure).is_empty(), "{sure:?}");
+        }
+    }
 
     #[test]
     fn of_any_witnesses_and_the_rest_just_one_side_is_a_quorum() {

@@ -213,6 +213,9 @@ pub struct Recorded {
     /// The number of the last view that the machine has noted, and the recorders that this names.
     pub view: u64,
     pub recorders: Vec<crate::MachineId>,
+    /// That view's witnesses, and whether it names the machine's present run as one.
+    pub witnesses: Vec<crate::MachineId>,
+    pub is_named: bool,
     /// The machine has been sent all of the node's deeds since it started, so one that it lacks does not exist.
     pub is_whole: bool,
 }

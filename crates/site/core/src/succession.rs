@@ -6,7 +6,7 @@ use crate::masks::Epoch;
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
 use crate::view::register::{Member, Memos, Recorders, View, Witness};
-use crate::wire::{Incarnation, Position};
+use crate::wire::{Incarnation, Position, RunId};
 use crate::{MachineId, NodeId, Recovery, serials};
 
 /// An active run's first number rises with its serials, which the clock keeps rising even if every disk goes back.
@@ -208,6 +208,10 @@ impl View {
         } else {
             Ruling::RolledBack
         }
+    }
+
+    pub(crate) fn names_witness(&self, machine: MachineId, run: RunId) -> bool {
+        self.witnesses.contains(&Witness { machine, run: Some(run) })
     }
 
     pub(crate) fn witness_nodes(&self) -> Vec<NodeId> {

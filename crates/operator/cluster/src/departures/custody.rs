@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
+use keybraid_core::quorum::{self, Memory};
 use keybraid_core::{Custody, Entrusted, MachineId, NodeId, Recorded, Recovery, Role, Tally};
 
 use super::only_copies::{check_wraps_are_fetched, ever_linked_to, has_left_no_keys, is_retired};
@@ -54,10 +55,29 @@ impl Answers {
 
     /// Those of the node's last view. `None` if only an earlier release may know of that.
     fn recorders_of(&self, node: NodeId) -> Option<&[MachineId]> {
-        match self.0.keys().filter_map(|it| self.recorded(*it, node)).max_by_key(|it| it.view) {
+        match self.last_view(node) {
             Some(last) => Some(&last.recorders),
             None => self.0.values().all(|(it, _)| it.recorded.is_some()).then_some(&[]),
         }
+    }
+
+    fn last_view(&self, node: NodeId) -> Option<&Recorded> {
+        self.0.keys().filter_map(|it| self.recorded(*it, node)).max_by_key(|it| it.view)
+    }
+
+    /// The witnesses that could have chosen a later view than that, with another recorder.
+    fn could_hide_successor(&self, node: NodeId) -> Vec<NodeId> {
+        let machines = self.last_view(node).map_or(&[][..], |it| &it.witnesses);
+        let memory = |witness| match machines
+            .iter()
+            .find(|it| it.node == witness)
+            .and_then(|it| self.recorded(*it, node))
+        {
+            None => Memory::Blank,
+            Some(noted) if noted.is_named => Memory::Unbroken,
+            Some(_) => Memory::Stored,
+        };
+        quorum::could_hide_successor(&Vec::from_iter(machines.iter().map(|it| it.node)), memory)
     }
 
     fn is_inherited(&self, (kind, tally): &(Entrusted, Tally)) -> bool {
@@ -159,6 +179,13 @@ impl Departure {
                 map.machine_name(recorder)
             );
         }
+        let hiding =
+            Vec::from_iter(answers.could_hide_successor(node).into_iter().map(|it| deployment.name(it)));
+        ensure!(
+            hiding.is_empty(),
+            "its witnesses {hiding:?} are silent or have restarted, so it may have had a later recorder than any that is \
+             known. That may know of keys between its own applications, or of their retries. {REMEDY}"
+        );
         Ok(keepers)
     }
 

@@ -142,6 +142,8 @@ impl Machine {
                 node,
                 view: view.name.number,
                 recorders: view.recorders.machines().collect(),
+                witnesses: view.witnesses.iter().map(|it| it.machine).collect(),
+                is_named: view.names_witness(port.me(), port.run),
                 is_whole,
             })
         });

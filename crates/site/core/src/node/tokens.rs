@@ -127,18 +127,20 @@ impl Node {
         self.set_time(now);
         let moves = self.env.config.moves.clone();
         for (name, value) in &page.facts {
-            let Some((place @ (stock, untagged), deed, master)) = TokenPage::read(name, value, masters)
-            else {
+            let Some((place @ (stock, untagged), deed, name)) = TokenPage::read(name, value, masters) else {
                 continue;
             };
+            let is_master = deed.facts.issued.as_ref().is_some_and(|it| it.master == name);
             let is_former = |it: &crate::History| it.former_homes().any(|home| home == stock.source);
             let ledger = &mut self.stocks.common.ledger;
             if stock.source == self.env.me() {
                 let has_token = ledger.get(stock, untagged).is_some_and(|held| held.stored.call().is_some());
-                if !has_token && crate::commit_order::takes_back_deeds() {
+                if is_master && !has_token && crate::commit_order::takes_back_deeds() {
                     ledger.recall(&mut self.env, place, deed);
                 }
-            } else if moves.of(&master).is_some_and(is_former) {
+            } else if moves.of(&name).is_some_and(is_former)
+                && (is_master || moves.has_fled(&name, stock.source))
+            {
                 self.stocks.common.estates.take_token(&mut self.env, place, deed);
             }
         }
@@ -185,15 +187,19 @@ impl TokenPage {
         deeds.next().map(|((_, id), _)| id)
     }
 
-    /// A recorder also has the deeds that its node has inherited, whose source may be gone.
+    /// With the application that it is for. A recorder also has the deeds that its node has inherited, whose source may be
+    /// gone. A wrapped key that has been read under a token is for its slave too, whose new home may have an earlier deed.
     fn read(name: &[u8], value: &[u8], masters: &[AppName]) -> Option<(Place, Deed, AppName)> {
         let (Record::Deed(stock, id) | Record::Heirloom(stock, id), deed) =
             (journal::decode(name)?, Deed::decode(value)?)
         else {
             return None;
         };
-        let master = deed.facts.issued.as_ref().filter(|it| it.retry.is_some())?.master.clone();
-        masters.contains(&master).then_some(((stock, id), deed, master))
+        let (issued, is_closed) = (deed.facts.issued.as_ref()?, !deed.facts.read_under.is_empty());
+        let names =
+            [issued.retry.map(|_| &issued.master), deed.heir().filter(|_| is_closed).map(|_| &issued.slave)];
+        let name = names.into_iter().flatten().find(|it| masters.contains(it))?.clone();
+        Some(((stock, id), deed, name))
     }
 
     /// The master of each of its deeds.

@@ -2,7 +2,7 @@
 
 use super::ledger::{Ledger, Replay};
 use super::{Order, Stocks};
-use crate::env::Env;
+use crate::env::{DEED_BYTES, Env};
 use crate::facts::Ticket;
 use crate::wire::StockId;
 use crate::{IssueRequest, KeyId, NodeId, WaitingFor};
@@ -27,7 +27,7 @@ impl Stocks {
     /// Reports of collected keys come late, so a pair is refused only on a count made since it asked.
     pub fn check_quota(&mut self, env: &mut Env, order: &Order) -> Quota {
         let (ledger, stock) = (&mut self.common.ledger, order.request.stock_at(env.me()));
-        if ledger.accounts.is_full(stock) {
+        if ledger.accounts.is_full(stock) || env.deed_bytes >= DEED_BYTES[1] {
             return Quota::Full;
         }
         ledger.pairs.follow_moves(env, &order.request);

@@ -1,5 +1,6 @@
 //! A new token's deed goes to the recorder ahead of the site's syncs.
 
+use keybraid_core::wire;
 use keybraid_model::{Conditions, Place};
 
 use super::*;
@@ -80,6 +81,49 @@ fn a_token_that_only_the_recorder_had_goes_home_with_its_master() {
         keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::DropOwnDeeds));
         assert!(!is_same_at_home(), "the test stages nothing");
     }
+}
+
+/// W2321. The standby takes over before it has the first try's token. The master has no recovery node of its own.
+#[test]
+fn a_retry_gets_no_earlier_trys_keys_from_a_recorder_that_has_gone_back() {
+    let (mut net, mover) = slow_site(Limits::default(), true, true);
+    let recorder = |net: &mut Net| {
+        let active = net.world().resolve(A, Which::Active);
+        net.world().machine(active).unwrap().status().machine.recorder.unwrap()
+    };
+    // The other witnesses are farther, so that the heir keeps this one.
+    let (pair, first_recorder) = (Pair::new(7, A, B), recorder(&mut net));
+    let others = EVERY_NODE.into_iter().filter(|it| ![A, first_recorder].contains(it)).collect();
+    let line = Conditions { round_trip_ms: 70.0, ..Conditions::default() };
+    net.begin(Fault::Line(line.at(Place::Between(vec![A], others))));
+    net.wait(30 * SECOND);
+    (0..3).for_each(|_| _ = retry(&mut net, &pair));
+    let call = with_token(&pair);
+    call_active_machine(&mut net, &call);
+    net.wait(ROUND_TRIP / 4);
+    net.begin(power_cut().at(Which::Active));
+    net.wait(ROUND_TRIP / 2 + SYNC);
+    let copy = net.back_up();
+    net.wait(5 * SECOND);
+    let second = retry(&mut net, &call).unwrap();
+    let is_first_try = |((_, id), deed): (wire::Place, wire::Deed)| {
+        deed.facts.issued.is_some_and(|it| it.retry == call.request.retry) && id < second.keys[0].0.untagged()
+    };
+    assert!(net.sent.iter().flat_map(|it| it.packet.deeds()).any(is_first_try), "the test stages nothing");
+    assert_eq!(recorder(&mut net), first_recorder, "the test stages nothing");
+
+    let outage = net.kill(A, DiskFate::Kept);
+    net.restart(&[first_recorder], copy);
+    net.wait(5 * SECOND);
+    crate::moves::relocate(&mut net, &mut mover.unwrap(), "master-7", A, HEIR);
+    let call = Pair { node: HEIR, ..call };
+    for _ in 0..20 {
+        let id = net.begin_asking(&call);
+        net.wait(DEADLINE);
+        assert!(matches!(net.answers[&id], Some(Err(_))), "it got the first try's keys");
+    }
+    net.end(outage);
+    crate::recovery::estates::retry_within(&mut net, 20 * SECOND, &call, &second);
 }
 
 /// The site is back, and the key is about to expire there.

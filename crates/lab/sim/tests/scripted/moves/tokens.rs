@@ -164,6 +164,63 @@ fn nor_does_one_that_was_down_from_then_until_its_node_had_stopped() {
     net.rekey(&with_token(8, Pair::new(0, R3, B)));
 }
 
+/// `A` has three witnesses. Returns them, its recorder first.
+fn three_witnesses() -> (Net, [NodeId; 3]) {
+    let (mut net, mut witnesses) = (Net::warm(), [R1, R2, R3]);
+    net.world().reconfigure(A, |config| config.witnesses = witnesses.to_vec());
+    net.rekey(&with_token(6, Pair::a_to_b()));
+    net.wait(5 * SECOND);
+    witnesses.sort_by_key(|it| net.recorder(A) != Some(*it));
+    (net, witnesses)
+}
+
+/// W3080. Of the two witnesses that chose its successor, one is down during the move and the other has forgotten.
+#[test]
+fn a_recorder_that_was_replaced_unawares_shows_no_token_to_be_new() {
+    for goes_back in [false, true] {
+        let ((mut net, [stale, mut next, mut third]), pair) =
+            (three_witnesses(), with_token(7, Pair::a_to_b()));
+        let copy = net.back_up();
+        let cut = net.begin(Fault::Partition(Partition::of(vec![stale])));
+        net.rekey_for(3 * SECOND, &Pair::new(1, A, A));
+        let first = net.ask(&pair).unwrap();
+        net.wait(5 * SECOND);
+        if net.recorder(A) == Some(third) {
+            std::mem::swap(&mut next, &mut third);
+        }
+        let outages = [A, third].map(|node| net.kill(node, DiskFate::Kept));
+        net.restart(&[next], if goes_back { copy } else { DiskFate::Empty });
+        net.end(cut);
+        net.wait(3 * SECOND);
+        relocate(&mut net, &mut Mover::default(), "master-0", A, B);
+        net.end(outages[1]);
+        is_refused_for(&mut net, 10 * SECOND, &at(B, &pair));
+        assert_eq!((net.status(B).awaited_tokens, net.status(B).doubted_tokens), (vec![], vec![A]));
+        net.end(outages[0]);
+        retry_within(&mut net, 10 * SECOND, &at(B, &pair), &first);
+    }
+}
+
+#[test]
+fn witnesses_that_could_hide_no_later_recorder_hold_up_no_token() {
+    let (down, kept, empty) = (None, Some(DiskFate::Kept), Some(DiskFate::Empty));
+    for fates in [&[down][..], &[kept], &[empty], &[kept, kept]] {
+        let ((mut net, witnesses), pair) = (three_witnesses(), with_token(7, Pair::a_to_b()));
+        let first = net.ask(&pair).unwrap();
+        net.kill(A, DiskFate::Kept);
+        for (&witness, fate) in witnesses[1..].iter().zip(fates) {
+            match fate {
+                Some(disk) => net.restart(&[witness], *disk),
+                None => _ = net.kill(witness, DiskFate::Kept),
+            }
+        }
+        net.wait(3 * SECOND);
+        relocate(&mut net, &mut Mover::default(), "master-0", A, B);
+        retry_within(&mut net, 5 * SECOND, &at(B, &pair), &first);
+        net.within(5 * SECOND, |net| net.try_rekey(&with_token(8, Pair::new(0, B, B))).is_ok());
+    }
+}
+
 /// S3221. The new home had been given every token, so its own recorder stands in for its former home's.
 #[test]
 fn a_home_that_was_its_former_homes_recorder_can_lose_its_disk() {

@@ -284,19 +284,27 @@ fn a_retry_gets_a_lost_sites_key_although_one_keeper_has_no_deposit() {
     });
 }
 
+/// K3201. The slave goes to her recovery node, or to one that is handed the wrap.
 #[test]
 fn an_older_deed_opens_no_key_that_was_closed_at_a_site_that_is_not_recovered() {
-    open_bug("K3201", "another call got the key", || {
+    for (home, is_read) in [(HEIR, true), (HEIR, false), (B, true), (B, false)] {
         let ((mut net, mut mover), pair) = (with_heir(HEIR), &pairs()[2]);
         let keys = net.ask(&with_token(2)).unwrap();
         relocate(&mut net, &mut mover, MASTER, A, HEIR);
         net.wait(SECOND);
-        net.collect_within(SECOND, &under(7, pair), &keys);
+        if is_read {
+            net.collect_within(SECOND, &under(7, pair), &keys);
+        }
         net.wait(2 * SECOND);
         destroy(&mut net);
         move_on(&mut net, &mut mover, SLAVE, HEIR);
-        for _ in 0..5 {
-            net.collect(&under(8, &recovered(pair)), &keys).expect_err("another call got the key");
+        if home != HEIR {
+            relocate(&mut net, &mut mover, SLAVE, HEIR, home);
         }
-    });
+        let pair = at(HEIR, home, pair);
+        for _ in (0..5).filter(|_| is_read) {
+            net.collect(&under(8, &pair), &keys).expect_err("another call got the key");
+        }
+        net.collect_within(5 * SECOND, &under(7, &pair), &keys);
+    }
 }

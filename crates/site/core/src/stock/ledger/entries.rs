@@ -50,6 +50,8 @@ pub(crate) struct Tally {
     /// Of those, how many their source may have issued, and how many a destination knows to be issued.
     pub whole_and_issued: usize,
     pub whole_and_claimed: usize,
+    /// At their source, the most that their deeds take.
+    pub deed_bytes: usize,
 }
 
 impl Tally {
@@ -57,6 +59,7 @@ impl Tally {
         self.issued = by(self.issued, held.may_be_issued().into());
         self.uncollected = by(self.uncollected, held.is_uncollected().into());
         self.missing = by(self.missing, held.stored.is_lost().into());
+        self.deed_bytes = by(self.deed_bytes, super::deeds::most_bytes(&held.stored));
         if held.stored.key.is_some() {
             let is_claimed = held.stored.issued.is_some() || held.stored.stage.is_handed_over();
             self.whole = by(self.whole, 1);

@@ -21,7 +21,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{ByName, Ending, Issued, Stage};
-use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::env::{DEED_BYTES, Env, UNISSUED_LIFETIME};
 use crate::{
     AlarmKind, AlarmSubject, AppName, FullQuota, Grade, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros,
     NodeId, SECOND,
@@ -30,6 +30,7 @@ use overdraft::Overdraft;
 
 /// Once a master's pairs together hold this many quotas, passed and unread keys included, each is left room for only a
 /// few batches of either kind. That bounds the memory that it can take, and its pairs that do collect carry on.
+/// So is every pair while the node's deeds take more than the first of [`DEED_BYTES`].
 const QUOTAS_PER_MASTER: u32 = 10;
 const SQUEEZED_QUOTA: u32 = 2 * MAX_KEYS_PER_REQUEST;
 /// A pair with more than a quota of unseen keys takes none for a new token within this long of leaving another. With over
@@ -160,7 +161,9 @@ impl Pair {
             self.others.as_ref().map_or([0, 0], |it| it.overdraft.unexcused(it.passed_and_unread()));
         // The last reply on a kept connection stays unread until the next, so those have room of their own.
         let holds_few = awaited + passed as u32 + count <= SQUEEZED_QUOTA && unread as u32 <= SQUEEZED_QUOTA;
-        awaited + count <= quota && (holds_few || masters_keys() < quota.saturating_mul(QUOTAS_PER_MASTER))
+        let is_within_bounds =
+            || masters_keys() < quota.saturating_mul(QUOTAS_PER_MASTER) && env.deed_bytes < DEED_BYTES[0];
+        awaited + count <= quota && (holds_few || is_within_bounds())
     }
 }
 

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Ledger;
-use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::env::{Env, MOST_FOREIGN_DEED_BYTES, UNISSUED_LIFETIME};
 use crate::journal::{self, Pending, Record};
 use crate::repeating::repeat_page_at;
 use crate::view::register::Memos;
@@ -24,9 +24,7 @@ const REPEAT: [Micros; 2] = [20 * MILLISECOND, 2 * SECOND];
 const PATIENCE: Micros = SECOND;
 /// An heir's calls are not excused, and its partner has asked before.
 const HEIRS_PATIENCE: Micros = 20 * MILLISECOND;
-/// Bounds what a lying node can cost.
-const MOST_BYTES: usize = 2 << 30;
-/// An answer with no deposit counts for this much.
+/// An answer that adds no deed counts for this much.
 const LEAST_BYTES: usize = 4 << 10;
 /// The floor of a keeper that has given this run all. It rises with the run's keys.
 const RISING: u64 = u64::MAX;
@@ -41,7 +39,7 @@ struct Question {
     began: Micros,
     since: Micros,
     asked_at: Micros,
-    /// Of its earlier answers.
+    /// What its earlier answers have left in memory, unchecked. Past the bound the node counts as silent.
     bytes: usize,
     /// The last of those took this long.
     took: Micros,
@@ -166,10 +164,12 @@ impl Reclaiming {
         });
         let due =
             |it: &Question| repeat_page_at(it.since, it.asked_at, it.took).max(it.asked_at + repeat_after);
-        if env.now >= due(question) {
-            question.send(env, node);
+        if question.bytes <= MOST_FOREIGN_DEED_BYTES {
+            if env.now >= due(question) {
+                question.send(env, node);
+            }
+            env.wake_at(due(question));
         }
-        env.wake_at(due(question));
         Some(if self.is_heir && env.tenure.memos() == Memos::Ended { question.began } else { question.since })
     }
 
@@ -269,20 +269,25 @@ impl Ledger {
             }
             ReclaimMessage::Reclaimed { nonce, deposits, rest } => (nonce, deposits, rest),
         };
-        let Some(question) = self.reclaiming.open.get(&node).filter(|it| it.nonce == nonce) else { return };
-        let bytes = deposits.iter().map(|it| size_of::<Deed>() + it.deed.len()).sum::<usize>();
-        let (bytes, took) = (question.bytes + bytes.max(LEAST_BYTES), env.now - question.since);
-        let rest = rest.filter(|_| rest > question.from && bytes <= MOST_BYTES);
-        let mut next = Question { nonce: nonce + 1, from: rest, since: env.now, bytes, took, ..*question };
+        let is_asked = |it: &&Question| it.nonce == nonce && it.bytes <= MOST_FOREIGN_DEED_BYTES;
+        let Some(question) = self.reclaiming.open.get(&node).filter(is_asked) else { return };
+        let (rest, took) = (rest.filter(|_| rest > question.from), env.now - question.since);
+        let (mut next, mut added) =
+            (Question { nonce: nonce + 1, from: rest, since: env.now, took, ..*question }, 0);
         for deposit in deposits {
-            self.reclaiming
-                .complete(env, node, &deposit)
-                .into_iter()
-                .for_each(|deed| self.reclaim(env, deposit.of, deed));
+            let was_parked = self.parked.has(deposit.of);
+            let deed = self.reclaiming.complete(env, node, &deposit);
+            let may_be_half = deed.map(|deed| self.reclaim(env, deposit.of, deed)).is_none();
+            if may_be_half || !was_parked && self.parked.has(deposit.of) {
+                added += size_of::<Deed>() + deposit.deed.len();
+            }
         }
+        next.bytes += added.max(LEAST_BYTES);
         let Reclaiming { keepers, open, heard, halves, .. } = &mut self.reclaiming;
         if rest.is_some() {
-            next.send(env, node);
+            if next.bytes <= MOST_FOREIGN_DEED_BYTES {
+                next.send(env, node);
+            }
             open.insert(node, next);
             return;
         }
@@ -292,5 +297,30 @@ impl Ledger {
         if keepers.is_empty() {
             halves.clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S3000. The count of bytes stands for the gigabytes of earlier answers.
+    #[test]
+    fn a_keeper_that_passes_the_bound_is_not_taken_to_have_given_all() {
+        let (mut env, mut ledger, keeper) = (Env::for_tests(), Ledger::default(), NodeId(1));
+        (ledger.reclaiming.first_serial, ledger.reclaiming.keepers) = (Some(9), [keeper].into());
+        let id = KeyId::new(1, env.me(), Default::default());
+        assert!(ledger.reclaiming.may_turn_up(&mut env, id));
+        ledger.reclaiming.open.get_mut(&keeper).unwrap().bytes = MOST_FOREIGN_DEED_BYTES;
+        let rest = crate::StockId::holding(id, keeper).map(|stock| (stock, id));
+        env.out.clear();
+        ledger.on_reclaim_message(
+            &mut env,
+            keeper,
+            ReclaimMessage::Reclaimed { nonce: 9, deposits: vec![], rest },
+        );
+        env.now += 10 * SECOND;
+        assert!(ledger.reclaiming.may_turn_up(&mut env, id), "its other keys would be denied");
+        assert!(env.out.is_empty(), "it is asked for more");
     }
 }
