@@ -6,7 +6,7 @@
 
 **Cause.** Beside a standby a key is served bare if its keepers do not answer in time, and is wrapped later. `Ledger::keeps_wrap` (`stock/ledger/wraps.rs`) passed over a moved slave's key, to save link key for bringing it to him. But it is brought only when he asks.
 
-**Fix.** Such a key is wrapped like any other, but as bulk traffic from the start, so a key that a slave waits for goes first.
+**Fix.** Such a key is wrapped like any other, but as bulk traffic from the start, and not within 5 s of a moved slave's asking for a key. Bulk alone was tried first, and starved a bulk slave that was collecting (`a_moved_bulk_slaves_backlog_…`).
 
 **Cost.** Two pads of link key for each bare key of a moved slave.
 

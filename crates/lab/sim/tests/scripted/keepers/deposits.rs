@@ -131,8 +131,7 @@ fn no_retry_gets_a_key_on_the_seal_of_its_slaves_former_home() {
         let is_its_own = keys.keys.iter().any(|(id, _)| name.ends_with(id.untagged().0.as_bytes()));
         if name[0] == RECORDED_RECORD && is_its_own {
             let mut bytes = value.expose().to_vec();
-            // The voucher's last byte, which one flag follows.
-            *bytes.iter_mut().nth_back(1).unwrap() ^= 1;
+            *bytes.last_mut().unwrap() ^= 1;
             *value = Secret::copy_of(&bytes);
         }
     }

@@ -69,6 +69,8 @@ pub(in crate::stock) struct Keepers {
     faults: Faults,
     /// Until when it counts that a call has been refused for a shortage of pads.
     short_until: Micros,
+    /// When a moved slave last asked for a key that this node is sending on.
+    pub forwarded_at: Option<Micros>,
 }
 
 /// The stocks that can give new pads of that grade. A shielded one needs two paths.
