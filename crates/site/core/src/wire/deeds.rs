@@ -26,9 +26,10 @@ pub struct Rider {
     pub is_unvouched: bool,
     /// Ties the key to its token under this mask of its source's. Its destination could have made the seal.
     pub voucher: Option<(Epoch, [u8; 16])>,
-    /// Its source had no standby, so any later run takes this deed back before it answers the call. Beside a standby, one
-    /// that lacks the token gives the call other keys.
-    pub is_last_try: bool,
+    /// Its source had a standby. An heir that lacks the token gives the call other keys, where a lone machine's next run
+    /// would take this deed back first. It is left off the end if it is false.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_superseded: bool,
 }
 
 /// For a deed inside a message, where it cannot grow.

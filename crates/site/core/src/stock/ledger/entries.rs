@@ -9,7 +9,9 @@ use std::ops::{Add, Bound, RangeBounds, Sub};
 use std::sync::Arc;
 
 use super::pages::{self, Keys, Packed, Standing};
-use super::{ByName, HeldKey};
+use super::{ByName, HeldKey, StoredKey};
+use crate::env::FACT_OVERHEAD;
+use crate::wire::Place;
 use crate::{KeyId, Secret};
 
 /// A page is packed once it has been [aged](Entries::age) so often with no look. That outlasts the [telling](super::owners)
@@ -54,12 +56,24 @@ pub(crate) struct Tally {
     pub deed_bytes: usize,
 }
 
+/// What a key's deed takes in a recorder's memory, or a little more.
+pub(super) fn deed_bytes(stored: &StoredKey) -> usize {
+    const PLAIN: usize = FACT_OVERHEAD + 144;
+    const WRAP: usize = 160;
+    let issued = stored.issued.as_ref().map_or(0, |it| PLAIN + it.master.len() + it.slave.len());
+    issued
+        + stored
+            .wrap
+            .as_ref()
+            .map_or(0, |it| WRAP + it.text.len() + it.former_pads.len() * size_of::<Place>())
+}
+
 impl Tally {
     fn count(&mut self, held: &HeldKey, by: fn(usize, usize) -> usize) {
         self.issued = by(self.issued, held.may_be_issued().into());
         self.uncollected = by(self.uncollected, held.is_uncollected().into());
         self.missing = by(self.missing, held.stored.is_lost().into());
-        self.deed_bytes = by(self.deed_bytes, super::deeds::most_bytes(&held.stored));
+        self.deed_bytes = by(self.deed_bytes, deed_bytes(&held.stored));
         if held.stored.key.is_some() {
             let is_claimed = held.stored.issued.is_some() || held.stored.stage.is_handed_over();
             self.whole = by(self.whole, 1);
