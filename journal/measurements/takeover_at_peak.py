@@ -4,6 +4,7 @@
     takeover_at_peak.py KEYBRAID FOLDER                 # prints the capacity, from a closed loop
     takeover_at_peak.py KEYBRAID FOLDER CAPACITY        # the faults
     takeover_at_peak.py KEYBRAID FOLDER CAPACITY hang   # each active machine's syncs hang for a second instead
+    takeover_at_peak.py KEYBRAID FOLDER CAPACITY stall  # the masters' active machine stalls for 30 to 150 ms instead
 
 Two sites with standbys are joined by two relays. Each site's active machine is killed, and then each is paused, for a second.
 The four machines share out half of the allowed cores. FOLDER is replaced, and keeps the logs and the history.
@@ -22,10 +23,16 @@ from pathlib import Path
 PAIRS = 2000
 MACHINES = ["a", "a.standby", "b", "b.standby"]
 FAULTS = [
-    (3, "node-kill", "a"),
-    (9, "node-kill", "b"),
-    (15, "node-pause", "a"),
-    (21, "node-pause", "b"),
+    (3, "node-kill", "a", 1.0),
+    (9, "node-kill", "b", 1.0),
+    (15, "node-pause", "a", 1.0),
+    (21, "node-pause", "b", 1.0),
+]
+STALLS = [
+    (3, "node-pause", "a", 0.03),
+    (9, "node-pause", "a", 0.06),
+    (15, "node-pause", "a", 0.1),
+    (21, "node-pause", "a", 0.15),
 ]
 NETWORK = """
 node = [{ name = "a" }, { name = "r1", relay_only = true }, { name = "b" }, { name = "r3", relay_only = true }]
@@ -69,7 +76,7 @@ def main() -> None:
     program, folder = sys.argv[1], Path(sys.argv[2])
     capacity = float(sys.argv[3]) if sys.argv[3:] else None
     hangs = sys.argv[4:] == ["hang"]
-    faults = FAULTS if capacity and not hangs else []
+    faults = STALLS if sys.argv[4:] == ["stall"] else FAULTS if capacity and not hangs else []
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     (folder / "network.toml").write_text(NETWORK)
@@ -77,8 +84,8 @@ def main() -> None:
         f'network = "network.toml"\nhead_start_s = 3\nduration_s = {26 if capacity else 8}\n'
         f'traffic = [{{ from = "a", to = "b", pairs = {PAIRS}, rekey_hz = {0.7 * (capacity or 30_000) / PAIRS} }}]\n'
         + "".join(
-            f'[[fault]]\nat_s = {at}\nkind = "{kind}"\nnode = "{node}"\nfor_s = 1\n'
-            for at, kind, node in faults
+            f'[[fault]]\nat_s = {at}\nkind = "{kind}"\nnode = "{node}"\nfor_s = {for_s}\n'
+            for at, kind, node, for_s in faults
         )
     )
     cores = sorted(os.sched_getaffinity(0))
@@ -118,9 +125,9 @@ def main() -> None:
         return f"{len(missed)}/{missed.count('refused')}/{longest:.0f}"
 
     print(f"all {between(0, 99)} of {len(rekeys)}, before {between(0, 3)}", end="")
-    for at, kind, node in faults:
+    for at, kind, node, for_s in faults:
         print(
-            f" | {kind[5:]} {node} {between(at, at + 1)}, back {between(at + 1, at + 6)}",
+            f" | {kind[5:]} {node} {for_s:g} s {between(at, at + 1)}, back {between(at + 1, at + 6)}",
             end="",
         )
     if hangs:

@@ -7,6 +7,7 @@ mod commits;
 mod confirmations;
 mod explore;
 mod grants;
+mod heirs;
 mod order;
 mod recorders;
 mod recovery;

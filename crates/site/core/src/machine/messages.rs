@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::api::MachineId;
+use crate::earmarks::Earmarking;
 use crate::journal::decode;
 use crate::quorum::list_hash;
 use crate::succession::Place;
@@ -115,6 +116,8 @@ pub(crate) enum Order<Name = RecordKey, Value = Secret, Entry = AuditEntry> {
     Unissued(Vec<(NodeId, KeyId)>),
     /// The copy has had every record up to this name.
     CopiedTo(RecordKey),
+    /// A standby that cannot read it has no list.
+    Earmark(Earmarking),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -43,9 +43,15 @@ fn ready_keys_outlast_a_restart_of_the_destination_and_a_handover_at_the_source(
 }
 
 #[test]
-fn they_are_given_up_after_a_crash_at_the_source_or_a_lost_disk_at_the_destination() {
-    let crash = Fault::Kill(A, Crash::default()).at(Which::Side(Side::First));
-    for fault in [crash, Fault::Kill(B, Crash { disk: DiskFate::Empty, ..Crash::default() })] {
+fn all_but_the_next_few_outlast_a_crash_of_the_active_machine() {
+    let (ready, renumbered, restored) = after(Fault::Kill(A, Crash::default()).at(Which::Side(Side::First)));
+    assert!((ready - 3..ready).contains(&(renumbered as u64)) && restored == 0, "{renumbered} of {ready}");
+}
+
+#[test]
+fn they_are_given_up_after_a_crash_of_the_whole_source_or_a_lost_disk_at_the_destination() {
+    let empty = Crash { disk: DiskFate::Empty, ..Crash::default() };
+    for fault in [Fault::Kill(A, Crash::default()), Fault::Kill(B, empty)] {
         assert!(matches!(after(fault), (_, 0, 0)));
     }
 }

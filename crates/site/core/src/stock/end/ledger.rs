@@ -15,7 +15,7 @@ impl End {
                 self.ledger_sync.comparison.iter_mut().for_each(|it| it.on_opening(end));
                 // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
                 if let Some(source) = source {
-                    source.ready.discard_where(env, &mut common.ledger, |id| id.serial() >= end);
+                    source.ready.on_destinations_end(env, &mut common.ledger, end);
                 }
             }
             (Newer(listing), _) => self.ledger_sync.on_newer(env, &mut common.ledger, shared, &listing),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::ready::ReadyKeys;
 use super::second_path::patience_ends;
 use super::supply::{Need, TRY_RELAY_AGAIN_AFTER};
-use super::{LONG_QUEUE, Source};
+use super::{BUSY_START, LONG_QUEUE, Source};
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::policy::DEFAULT_KEY_BYTES;
@@ -13,7 +13,7 @@ use crate::stock::context::Context;
 use crate::stock::order::Order;
 use crate::stock::shared::Shared;
 use crate::stock::supply::shipping::is_settling;
-use crate::{MILLISECOND, Micros, Priority, Refusal, SECOND};
+use crate::{KeyId, MILLISECOND, Micros, Priority, Refusal, SECOND};
 
 /// The most keys that are bound ahead, and the most in one message.
 const MAX_AHEAD: u32 = 32_768;
@@ -206,30 +206,46 @@ impl Source {
     }
 
     pub(super) fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared) {
-        // One batch is in flight at a time, so that no request waits behind them all on a slow line.
         // Half of a far stock's stay at hand meanwhile. An only key does not if a call cannot take it as it is.
         let is_far = shared.is_far(cx.env.now);
         let least = u32::from(can_wait_for_renumbering(shared) || !self.waiting.is_empty());
         let most = |ready: u32| if is_far { (ready / 2).clamp(least, BATCH) } else { BATCH };
         if self.bind_paused_until.is_none()
-            && !self.ready.is_binding()
-            && self.ready.renumber_carried(cx, shared, most)
+            && self.is_renumbering_due(cx.env, is_far)
+            && (self.ready.renumber_carried(cx, shared, most)
+                | self.ready.renumber_inherited(cx, shared, BATCH))
         {
             self.bind_paused_until = Some(cx.env.now + PAUSE);
             cx.env.wake_at(cx.env.now + PAUSE);
         }
     }
 
+    /// A takeover at either end leaves a backlog of calls, and a second of keys to renumber. Only those that are about to
+    /// be needed go ahead of that. Of the rest one batch is in flight at a time, so that no request waits behind them all
+    /// on a slow line.
+    fn is_renumbering_due(&mut self, env: &Env, is_far: bool) -> bool {
+        let lead = BATCH + self.waiting.len() as u32;
+        let fewest = self.ready.fewest_renumbered(lead).filter(|_| !is_far);
+        let is_unasked = self.last_asked == 0 && env.now < env.started_at + BUSY_START;
+        let is_needed = !is_unasked && fewest.is_some_and(|keys| keys < lead);
+        self.has_put_off_renumbering =
+            fewest.is_some() && !is_needed && (is_unasked || env.are_calls_queueing());
+        is_needed || !self.has_put_off_renumbering && !self.ready.is_binding()
+    }
+
     /// Makes the keys that waiting requests have overtaken fit for them again.
     fn renumber_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let mut wanted_by_size: BTreeMap<u32, u32> = BTreeMap::new();
+        // Each message rewrites pages at both nodes, so the requests for one size share it.
+        let mut by_size: BTreeMap<u32, (KeyId, u32)> = BTreeMap::new();
         for (order @ Order { request, .. }, _) in &self.waiting {
             let last = cx.common.last_id(cx.env, order).unwrap_or_default();
             if self.ready.is_overtaken(request.key_bytes, last) {
-                let wanted = wanted_by_size.entry(request.key_bytes).or_default();
-                *wanted = (*wanted + request.count).min(BATCH);
-                self.ready.renumber_past(cx, shared, request.key_bytes, last, *wanted);
+                let (latest, wanted) = by_size.entry(request.key_bytes).or_default();
+                (*latest, *wanted) = (last.max(*latest), (*wanted + request.count).min(BATCH));
             }
+        }
+        for (key_bytes, (last, wanted)) in by_size {
+            self.ready.renumber_past(cx, shared, key_bytes, last, wanted);
         }
     }
 

@@ -1,0 +1,137 @@
+//! What a standby has at hand when it takes over, and what it puts off.
+
+use keybraid_core::wire::{BindingMessage, Message};
+use keybraid_core::{KeyId, Priority, Served};
+use keybraid_model::{Conditions, Place};
+
+use super::*;
+
+const MS: Micros = MILLISECOND;
+const TRIP: Micros = 10 * MS;
+
+/// A pair has rekeyed 50 times a second, over quick lines.
+fn near_stock() -> (Net, Pair) {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 2000.0))));
+    let pair = Pair::a_to_b();
+    net.world().add_standby(A);
+    net.wait(5 * SECOND);
+    rekey_closely(&mut net, 5 * SECOND, &[&pair]);
+    (net, pair)
+}
+
+fn with_token(number: u32) -> Pair {
+    Pair::new(number, A, B).with(|it| it.retry = Some(u128::from(number).to_be_bytes()))
+}
+
+/// The old IDs in each `Renumber`.
+fn renumberings(net: &Net, since: usize) -> Vec<Vec<KeyId>> {
+    let messages = net.sent[since..].iter().flat_map(|sent| sent.packet.messages());
+    let moves = |message: &Message| match message {
+        Message::Binding(BindingMessage::Renumber(moves)) => {
+            Some(moves.iter().map(|(old, _)| *old).collect())
+        }
+        _ => None,
+    };
+    messages.filter_map(moves).collect()
+}
+
+fn ask_at_once(net: &mut Net, pairs: &[Pair]) -> Vec<Served> {
+    let calls = Vec::from_iter(pairs.iter().map(|pair| net.begin_asking(pair)));
+    let answers = pairs.iter().zip(calls).map(|(pair, call)| net.finish_asking(pair, call));
+    answers.map(|answer| answer.unwrap().unwrap()).collect()
+}
+
+/// P2431. Two are for the vote, two for the session, and one each for new IDs and the recorder.
+#[test]
+fn an_heir_gives_its_first_key_after_six_round_trips() {
+    for pair in [Pair::a_to_b(), with_token(1)] {
+        let (mut net, _) = near_stock();
+        let line = Conditions { round_trip_ms: (TRIP / MS) as f64, ..Conditions::default() };
+        net.begin(Fault::Line(line.at(Place::Everywhere)));
+        let (heir, began) = (net.world().resolve(A, Which::Standby), net.now());
+        net.begin(Fault::Pause(A).at(Which::Active));
+        let call = net.begin_asking(&pair);
+        while machine(&mut net, heir).role == Role::Standby {
+            net.wait(MS);
+        }
+        let gave_up = net.now();
+        let keys = net.finish_asking(&pair, call).unwrap().unwrap();
+        assert!(net.now() - gave_up < 7 * TRIP, "it took {} us", net.now() - gave_up);
+        assert!(!net.collect(&pair, &keys).unwrap().possible_repeat && net.now() - began < DEADLINE);
+    }
+}
+
+#[test]
+fn a_burst_that_reaches_the_earmarked_keys_waits_for_their_release_and_the_next_does_not() {
+    let (mut net, pair) = near_stock();
+    let [one_call, first, next] = [1, 20, 20].map(|calls| {
+        rekey_closely(&mut net, 2 * SECOND, &[&pair]);
+        let began = net.now();
+        ask_at_once(&mut net, &Vec::from_iter((1..=calls).map(|number| Pair::new(number, A, B))));
+        net.now() - began
+    });
+    assert!(next < first && first <= 3 * one_call, "{one_call}, {first}, {next} us");
+}
+
+/// L2850.
+#[test]
+fn an_inherited_key_has_its_whole_lifetime_however_old_it_was() {
+    for age_s in [560, 575, 700] {
+        let (mut net, pair) = near_stock();
+        for node in [A, B] {
+            net.world().reconfigure(node, |config| config.limits.key_lifetime_s = 60);
+        }
+        net.wait(age_s * SECOND);
+        let since = net.sent.len();
+        net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+        let keys = net.ask(&pair).unwrap();
+        assert!(age_s > 570 || !renumberings(&net, since).is_empty());
+        net.wait(55 * SECOND);
+        net.collect(&pair, &keys).unwrap();
+    }
+}
+
+/// The active machine is cut off, and has a call for more keys than are free. If it stored that call's token and its disk
+/// led again, a retry would get those keys.
+fn take_over_during_a_batch() {
+    let (mut net, _) = near_stock();
+    let (active, since) = (net.world().resolve(A, Which::Active), net.sent.len());
+    net.world().trail(active);
+    net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Active));
+    let batch = with_token(1).with(|it| it.count = 30);
+    net.world().call_machine(active, Request::Issue(batch.request), Delivery::Whole);
+    net.wait(SECOND / 2);
+    ask_at_once(&mut net, &Vec::from_iter((31..=60).map(with_token)));
+    let taken = Vec::from_iter(net.world().trail(active).iter().map(|entry| entry.id.untagged()));
+    let inherited = renumberings(&net, since).concat();
+    assert!(inherited.len() >= 30);
+    assert!(inherited.iter().all(|id| !taken.contains(id)), "both machines have taken one key");
+}
+
+#[test]
+fn an_heir_has_no_key_that_the_other_disk_gives_to_a_token() {
+    take_over_during_a_batch();
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "both machines have taken one key")]
+fn it_would_if_earmarked_keys_were_taken() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TakeEarmarked));
+    take_over_during_a_batch();
+}
+
+/// The calls that wait share one message, where each had rewritten pages at both nodes.
+#[test]
+fn keys_that_many_waiting_pairs_have_passed_are_renumbered_together() {
+    let (mut net, _) = near_stock();
+    let pairs = Vec::from_iter((1..=4).map(|number| Pair::new(number, A, B)));
+    for pair in &pairs {
+        net.rekey(&pair.clone().with(|it| it.grade.priority = Priority::Critical));
+    }
+    let (since, now) = (net.sent.len(), net.now());
+    net.world().plan(now + 1, 10 * MS, Fault::Pause(A).at(Which::Active));
+    net.wait(MS);
+    ask_at_once(&mut net, &pairs);
+    assert_eq!(renumberings(&net, since)[0].len(), pairs.len());
+}
