@@ -135,3 +135,20 @@ fn keys_that_many_waiting_pairs_have_passed_are_renumbered_together() {
     ask_at_once(&mut net, &pairs);
     assert_eq!(renumberings(&net, since)[0].len(), pairs.len());
 }
+
+/// P2430.
+#[test]
+fn a_new_recorder_gets_the_older_deeds_only_after_the_calls_that_piled_up() {
+    let (mut net, pair) = near_stock();
+    for number in 1..=20 {
+        net.ask(&with_token(number).with(|it| it.count = 128)).unwrap();
+        net.wait(100 * MS);
+    }
+    let (since, late) = (net.sent.len(), pair.with(|it| it.queued = 20 * MS));
+    let deeds = |net: &Net| net.sent[since..].iter().map(|sent| sent.packet.deeds().len()).sum::<usize>();
+    net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+    rekey_closely(&mut net, 500 * MS, &[&late]);
+    assert!(deeds(&net) <= 2 * 128, "{} deeds", deeds(&net));
+    rekey_closely(&mut net, SECOND, &[&late]);
+    assert!(deeds(&net) >= 20 * 128, "{} deeds", deeds(&net));
+}

@@ -103,7 +103,11 @@ impl Ledger {
     /// Takes a step if it is time for one.
     pub fn scan(&mut self, env: &mut Env) {
         let due = &self.sweeps.due;
-        if due.scans.is_empty() || !env.journal.is_over(&due.commit) || !env.reached(due.next_step) {
+        if due.scans.is_empty()
+            || !env.journal.is_over(&due.commit)
+            || env.has_first_backlog()
+            || !env.reached(due.next_step)
+        {
             return;
         }
         let (mut seen, known) = (0, due.keys.len());

@@ -4,7 +4,7 @@
 //! alone for a second or two. Most keys are finished by then, and cost a standby nothing.
 
 use std::collections::BTreeSet;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::ops::Bound::{self, Excluded, Included};
 use std::ops::Range;
 
@@ -37,6 +37,7 @@ pub(crate) struct Preload {
     /// What is left of ledgers that have had their day. Each item frees a little.
     scrap: Vec<Box<dyn Iterator<Item = ()> + Send>>,
     next_step: Micros,
+    finish_at: Option<Micros>,
 }
 
 impl Preload {
@@ -61,6 +62,7 @@ impl Preload {
 
     pub fn on_write(&mut self, name: &RecordKey) {
         let Some(building) = &mut self.building else { return };
+        building.is_finished = false;
         let Some(page) = page_named(name) else { return };
         if building.written[0].insert(page) {
             building.written[1].remove(&page);
@@ -80,8 +82,19 @@ impl Preload {
         self.scrap.push(Box::new(keys.chain(replies).chain(pads).chain([ledger].into_iter().map(drop))));
     }
 
+    /// A run may be about to start, and the machine only waits meanwhile. What it has to send now goes first.
+    pub fn expect_start(&mut self, now: Micros) {
+        if self.building.as_ref().is_some_and(|it| !it.is_finished && it.unseen.is_empty()) {
+            self.finish_at.get_or_insert(now + 1);
+        }
+    }
+
     /// Takes a step if one is due, and returns when the next is. There are no `records` to follow while a node runs.
     pub fn step(&mut self, now: Micros, me: NodeId, records: Option<&Records>) -> Micros {
+        if let Some(records) = self.finish_at.take_if(|at| now >= *at).and(records) {
+            // The start finds any damage.
+            _ = self.finish(me, records);
+        }
         if now >= self.next_step {
             self.next_step = now + STEP_SPACING;
             self.scrap.pop_if(|scrap| scrap.nth(KEYS_PER_STEP).is_none());
@@ -93,7 +106,7 @@ impl Preload {
             }
         }
         let has_more = !self.scrap.is_empty() || self.building.as_ref().is_some_and(Building::has_more);
-        if has_more { self.next_step } else { Micros::MAX }
+        self.finish_at.into_iter().chain(has_more.then_some(self.next_step)).min().unwrap_or(Micros::MAX)
     }
 
     /// Whether a run that started now would first have to load a backlog.
@@ -104,9 +117,11 @@ impl Preload {
     /// Loads all that is left.
     pub fn finish(&mut self, me: NodeId, records: &Records) -> Result<(), DamagedRecord> {
         let building = self.building.get_or_insert_with(Building::new);
-        building.due.extend(take(&mut building.written).into_iter().flatten());
-        building.advance(me, records, usize::MAX);
-        building.load_logs(me, records);
+        if !replace(&mut building.is_finished, true) {
+            building.due.extend(take(&mut building.written).into_iter().flatten());
+            building.advance(me, records, usize::MAX);
+            building.load_logs(me, records);
+        }
         building.damaged.clone().map_or(Ok(()), |name| Err(DamagedRecord(name)))
     }
 
@@ -131,6 +146,8 @@ struct Building {
     aged_at: Option<Micros>,
     due: BTreeSet<Page>,
     damaged: Option<RecordKey>,
+    /// It has every record as it is, and the logs too.
+    is_finished: bool,
 }
 
 impl Building {

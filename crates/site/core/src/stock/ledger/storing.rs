@@ -140,6 +140,22 @@ mod tests {
         assert_eq!(keys(&standby.take(NodeId(0), &Disk::new()).unwrap()).len(), 10_240);
     }
 
+    #[test]
+    fn a_standby_that_misses_its_partner_loads_the_newest_keys_while_it_waits() {
+        let (mut env, mut disk, mut standby) = (Env::for_tests(), Disk::new(), Preload::default());
+        let mut ledger = Ledger::default();
+        standby.step(0, NodeId(0), Some(&disk));
+        for (now, loaded) in [(10, 64), (20, 128)] {
+            bind(&mut ledger, &mut env, loaded - 64..loaded);
+            commit(&mut env, &mut disk, &mut standby);
+            standby.expect_start(now);
+            let next = standby.step(now, NodeId(0), Some(&disk));
+            assert_eq!((next, keys(standby.ledger().unwrap()).len() as u64), (now + 1, loaded - 64));
+            standby.step(next, NodeId(0), Some(&disk));
+            assert_eq!(keys(standby.ledger().unwrap()).len() as u64, loaded);
+        }
+    }
+
     fn issue(ledger: &mut Ledger, env: &mut Env, id: KeyId, token: Option<u8>) {
         let (master, slave) = (format!("master-{}", id.serial()).into(), "slave".into());
         let request = IssueRequest {
