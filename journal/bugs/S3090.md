@@ -14,6 +14,8 @@
 
 **Cause.** The record is `UnfinishedCopy(0)` (by its number and the timing). By reading, 0.5.0 fails on an unknown record as it loads, and does not wait for a copy. `Disk::into_batch` gives up a copy at an orderly stop, but leaves its parts and marks.
 
-**Fix.** An orderly stop erases the parts and their marks. After a crash, the next start does, so a machine must be started and stopped once before it goes back. The changelog says so.
+**Fix.** An orderly stop erases the parts and their marks. After a crash, the next start does. That still kept a crashed machine from going straight back, so a copy is now stored in parts only after `finalise`.
 
-**Test.** `a_copy_that_is_given_up_leaves_no_part_and_no_mark`, in `crates/site/core/src/machine/replication/copy.rs`. The script that found it needs a build of 0.5.0.
+**Cost.** Until then, a large copy takes as much memory and disk as in 0.5.0 ([S2822](S2822.md)).
+
+**Test.** `a_copy_that_is_given_up_leaves_no_part_and_no_mark`, in `crates/site/core/src/machine/replication/copy.rs`, and `until_finalise_it_stores_that_at_once` in `crates/lab/sim/tests/scripted/backlogs.rs`. The script that found it needs a build of 0.5.0.

@@ -208,6 +208,28 @@ fn a_standby_stores_a_large_copy_in_parts_and_is_as_it_was_if_it_dies_between_th
     [false, true].into_iter().for_each(copy_in_parts);
 }
 
+/// S3090. A crash between two parts would leave a record that release 0.5.0 cannot read.
+#[test]
+fn until_finalise_it_stores_that_at_once() {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 20_000.0))));
+    EVERY_NODE.iter().for_each(|node| net.world().reconfigure(*node, |config| config.limits.reserve_s = 1));
+    crate::recovery::estates::set_protocol(&mut net, keybraid_core::wire::AFTER_0_5 - 1);
+    net.wait(3 * SECOND);
+    for _ in 0..75 {
+        net.wait(SECOND / 10);
+        net.sent.clear();
+        net.ask(&Pair::a_to_b().with(|it| (it.count, it.key_bytes) = (128, 1024))).unwrap();
+    }
+    net.world().add_standby(A);
+    let (standby, deadline) = (MachineId::first(A).partner(), net.now() + 20 * SECOND);
+    let stored = |net: &mut Net| net.world().machine_disk(standby).values().map(Secret::len).sum::<usize>();
+    while stored(&mut net) < LARGE_COMMIT_BYTES {
+        assert!(net.now() < deadline, "nothing was stored");
+        net.wait(100);
+    }
+    assert!(stored(&mut net) >= 75 * 128 * 1024, "only a part was stored");
+}
+
 fn copy_in_parts(has_old_disk: bool) {
     let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 20_000.0))));
     EVERY_NODE.iter().for_each(|node| net.world().reconfigure(*node, |config| config.limits.reserve_s = 1));

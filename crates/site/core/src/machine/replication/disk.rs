@@ -13,7 +13,7 @@ use crate::machine::port::Port;
 use crate::stock::{Ledger, Overwritten, Preload, stocks_in_log};
 use crate::succession::Place;
 use crate::view::register::Note;
-use crate::wire::{Position, StockId};
+use crate::wire::{AFTER_0_5, Position, StockId};
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
@@ -190,7 +190,9 @@ impl Disk {
         self.review_overwritten(port);
         (self.place, self.recall_from) = Default::default();
         self.preload.start_afresh();
+        // Release 0.5.0 takes the mark of a part for damage, and a crash would leave one.
         if self.copy.is_none()
+            && port.config.topology.allows(AFTER_0_5)
             && let Some(mut parts) = self.records.as_mut().and_then(|it| Parts::split_off(&mut changes, it))
         {
             parts.names().for_each(|name| self.preload.on_write(name));
