@@ -18,6 +18,6 @@
 
 **Cost.** None.
 
-**Not covered.** A former recorder that missed the view that named it, or that stopped between accepting the view that frees it and hearing that it was chosen, still raises the doubt. That refuses calls, and answers none wrongly.
+**Two more cases.** A former recorder that missed the view that named it, or that stopped between accepting the view that frees it and hearing that it was chosen, still raised the doubt. Each machine now says in which view it was last sent deeds, and is left out if that is before the last known one. `a_machine_whose_deeds_are_from_before_the_last_view_is_no_recorder` in `crates/site/core/src/inquiry.rs` has the rule.
 
 **Test.** `nor_does_one_that_was_down_from_then_until_its_node_had_stopped`, in `crates/lab/sim/tests/scripted/moves/tokens.rs`.

@@ -22,4 +22,4 @@ To hold the move until the silent witness is back would have stopped calls with 
 
 **Cost.** With three witnesses, new tokens are in doubt if one is down during `move --stopped` and another has restarted since the site stopped, even with its own disk. With two, it is enough that the first has restarted. One witness of three that is down or emptied, or two that have restarted, stop nothing.
 
-**Tests.** `a_recorder_that_was_replaced_unawares_shows_no_token_to_be_new`, which fails without the fix, and the next, in `crates/lab/sim/tests/scripted/moves/tokens.rs`. The rule has its own in `crates/site/core/src/quorum.rs`.
+**Tests.** `a_recorder_that_was_replaced_unawares_shows_no_token_to_be_new`, which fails without the fix, and the next, in `crates/lab/sim/tests/scripted/moves/tokens.rs`. The rule has its own in `crates/site/core/src/quorum.rs`. `bugs/cases/w3080_retirement_on_a_stale_view.py` shows that the retirement is refused for this reason. Without the fix it is refused there for another, so no loss by retirement was ever shown. The script that found the bug got `catching_up` on real processes.

@@ -31,6 +31,9 @@ pub struct Testimony {
     pub debt: Option<Debt>,
     /// The sender, if it has any of that node's deeds.
     pub recorder: Option<MachineId>,
+    /// The number of the view in which it was last sent any. `None` from release 0.5.0.
+    #[serde(default)]
+    pub recorded_in: Option<u64>,
     /// The recorders of the view that `witnesses` is from.
     #[serde(default)]
     pub named_recorders: Vec<MachineId>,
@@ -102,7 +105,8 @@ impl Inquiry<'_> {
         // One that only an earlier view names was freed once another had a whole copy. Any other may be a later view's.
         let names_any = !recorders.is_empty();
         recorders.extend(self.heard.iter().filter_map(|(_, said)| {
-            said.recorder.filter(|it| !(names_any && said.named_recorders.contains(it)))
+            let is_earlier = said.recorded_in.is_some_and(|number| Some(number) < latest);
+            said.recorder.filter(|it| !(names_any && (is_earlier || said.named_recorders.contains(it))))
         }));
         recorders.extend(self.forgetful_witnesses());
         (self.has_stopped && !has_answered).then(|| recorders.into_iter().collect())
@@ -177,5 +181,42 @@ impl Inquiry<'_> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S3077. The second witness has deeds, and has accepted view 9, which names only the first as recorder.
+    #[test]
+    fn a_machine_whose_deeds_are_from_before_the_last_view_is_no_recorder() {
+        let witnesses = [1, 2, 3].map(NodeId);
+        let recorders = |recorded_in| {
+            let mut heard = witnesses.map(|node| {
+                let said = Testimony {
+                    noted_ceiling: Some(0),
+                    witnesses: Some((9, witnesses.to_vec())),
+                    named_recorders: vec![witnesses[0].into()],
+                    is_named: true,
+                    ..Testimony::default()
+                };
+                (node, said)
+            });
+            (heard[1].1.recorder, heard[1].1.recorded_in) = (Some(witnesses[1].into()), recorded_in);
+            let inquiry = Inquiry {
+                node: NodeId(0),
+                place: 0,
+                next_home: NodeId(4),
+                machines: 1,
+                witnesses: &witnesses,
+                retired: &BTreeSet::new(),
+                heard: &heard,
+                has_stopped: true,
+                unix_ms: 0,
+            };
+            inquiry.recorders().unwrap().len()
+        };
+        assert_eq!([Some(8), Some(10), None].map(recorders), [1, 2, 2]);
     }
 }
