@@ -18,6 +18,6 @@
 
 **Cost.** One small record for each recovered application.
 
-**Not covered.** If the estate never became whole, or the recovery node and its own recorder lose it, the stay is in doubt as W2321 says.
+**Not covered.** If the estate never became whole, or the recovery node and its own recorder lose it, the stay is in doubt as W2321 says. That wait is [S3480](S3480.md).
 
 **Tests.** `a_whole_estate_stands_for_its_site_after_an_evacuation` and the next, in `crates/lab/sim/tests/scripted/recovery/estates.rs`.

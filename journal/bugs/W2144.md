@@ -7,6 +7,6 @@
 **Fix.** Only terms that are known count as laxer. With no owner, the present terms decide.
 
 **What may be left.** By reading, a key that a retry had fetched over one path could lose its mark, if its pair then came to refuse that and its destination went back to before the owner.
-That happens if the source has lost its disk too: see [K2407](K2407.md).
+That happened if the source has lost its disk too: see [K2407](K2407.md).
 
 **Tests.** Both seeds are among those that `search.rs` and `scenarios/lines.rs` run. `a_pair_that_has_always_refused_one_path_…` and `so_it_is_if_its_source_had_missed_that_…` are in `crates/lab/sim/tests/scripted/moves/tokens.rs`. The first was not run without the fix.

@@ -85,6 +85,7 @@ fn awaits(message: &Message) -> Awaits {
             | LedgerMessage::Compared
             | LedgerMessage::Whose(_)
             | LedgerMessage::Skipped(_)
+            | LedgerMessage::Laxer(_)
             | LedgerMessage::Recount => Nothing,
         },
         // The key's shipment has waited for its marks.

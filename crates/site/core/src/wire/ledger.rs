@@ -41,6 +41,9 @@ pub enum LedgerMessage {
     Whose(Vec<KeyId>),
     /// Comes before the first `Newer`. The sender has never had keys for these either.
     Skipped(Vec<Range<u64>>),
+    /// The source has lost these keys, so it cannot yet check whose they are. But their deeds say that each has a token
+    /// and may take one path. A false one can only add a mark.
+    Laxer(Vec<KeyId>),
 }
 
 /// Of the digests of the sender's unfinished keys in a range.

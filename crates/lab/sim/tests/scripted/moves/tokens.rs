@@ -136,6 +136,22 @@ fn a_recorder_that_has_restarted_shows_no_token_to_be_new() {
     }
 }
 
+/// Its disk is the last, but nothing shows that.
+#[test]
+fn a_recorder_that_has_only_restarted_would_hold_up_no_new_token() {
+    let mut net = Net::warm();
+    net.rekey(&with_token(7, Pair::a_to_b()));
+    let recorder = net.recorder(A).unwrap();
+    let home = if recorder == R1 { R2 } else { R1 };
+    net.kill(A, DiskFate::Kept);
+    net.restart(&[recorder], DiskFate::Kept);
+    net.wait(3 * SECOND);
+    relocate(&mut net, &mut Mover::default(), "master-0", A, home);
+    net.wait(60 * SECOND);
+    let refused = refusal(&net.try_rekey(&with_token(8, Pair::new(0, home, B))));
+    open_bug("S3480", "still CatchingUp", || refused.into_iter().for_each(|it| panic!("it is still {it:?}")));
+}
+
 #[test]
 fn one_that_was_replaced_before_its_node_stopped_holds_up_no_token() {
     let (mut net, pair) = (Net::warm(), with_token(7, Pair::a_to_b()));
@@ -534,22 +550,26 @@ fn so_it_is_if_its_source_had_missed_that_and_its_destination_has_no_owner() {
     assert_eq!([false, true].map(is_marked), [true; 2], "it was served with no mark");
 }
 
+/// K2407. The slave calls once all is quiet, or without a pause from the moment that his node starts.
 #[test]
-fn a_key_that_took_one_path_would_keep_its_mark_when_both_of_its_nodes_have_bad_disks() {
-    let is_marked = |terms_narrow: bool| {
+fn a_key_that_took_one_path_keeps_its_mark_when_both_of_its_nodes_have_bad_disks() {
+    for (terms_narrow, is_eager) in [(false, false), (true, false), (true, true)] {
         let (mut net, _, pair, first, early) = move_to_a_spur();
         retry_over_one_path(&mut net, &pair, &first);
         net.restart(&[A], DiskFate::Empty);
-        restart_destination(&mut net, early);
         let pair = pair.with(|it| it.refuse_single_path = terms_narrow);
-        let is_marked = net.collect_within(10 * SECOND, &pair, &first).single_path;
+        if is_eager {
+            net.restart(&[B], early);
+            net.within(5 * SECOND, |net| net.world().node(B).is_some());
+            net.world().take_over(B.into());
+        } else {
+            restart_destination(&mut net, early);
+        }
+        let is_marked = net.collect_within(20 * SECOND, &pair, &first).single_path;
         // The checker takes a pair's terms to be fixed.
         std::mem::forget(net);
-        is_marked
-    };
-    assert!(is_marked(false));
-    let is_marked = is_marked(true);
-    open_bug("K2407", "no mark", || assert!(is_marked, "it was served with no mark"));
+        assert!(is_marked, "it was served with no mark: {terms_narrow} {is_eager}");
+    }
 }
 
 /// W2144. Its destination has restarted before it heard whose the key is.

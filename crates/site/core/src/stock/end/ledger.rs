@@ -58,8 +58,9 @@ impl End {
                     comparison.on_skipped(env, &mut common.ledger, shared, &ranges);
                 }
             }
-            // That is for the other end.
-            (Dropped(_), None) => {}
+            (Laxer(ids), None) => ids.into_iter().for_each(|id| common.ledger.on_laxer(env, (shared.id, id))),
+            // These are for the other end.
+            (Dropped(_), None) | (Laxer(_), Some(_)) => {}
         }
     }
 }

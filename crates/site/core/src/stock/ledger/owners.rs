@@ -28,6 +28,8 @@ pub(super) struct Unowned {
     /// How far this round of questions has got, and when the next begins.
     asked_to: Option<Place>,
     next_round: Micros,
+    /// At a source, the lost keys whose destinations are to be told that they may take one path.
+    laxer: BTreeMap<StockId, Vec<KeyId>>,
 }
 
 impl StoredKey {
@@ -107,6 +109,24 @@ impl Ledger {
         }
     }
 
+    /// The destination has no owner for this key. A retry may have fetched it over one path, and its slave may call before
+    /// it is back here.
+    pub(super) fn tell_terms(&mut self, place @ (stock, untagged): Place) {
+        if self.parked.may_be_retried_over_one_path(place) {
+            self.unowned.laxer.entry(stock).or_default().push(untagged);
+        }
+    }
+
+    pub fn take_laxer(&mut self, stock: StockId) -> Vec<KeyId> {
+        self.unowned.laxer.remove(&stock).unwrap_or_default()
+    }
+
+    /// At the destination.
+    pub fn on_laxer(&mut self, env: &Env, (stock, untagged): Place) {
+        let unowned = self.get_mut(stock, untagged).filter(|held| held.stored.issued.is_none());
+        unowned.into_iter().for_each(|held| held.stored.learn_terms(env, false));
+    }
+
     /// A slave is about to be handed these keys, which names the owner of any whose source has yet to.
     pub fn learn_terms(&mut self, env: &Env, request: &CollectRequest) {
         for untagged in request.ids.iter().map(|id| id.untagged()) {
@@ -128,7 +148,7 @@ impl Ledger {
 
     /// The keys to ask each stock's other end about now. A source checks the answer, and only a whole key has the tag key for that.
     pub fn take_unowned(&mut self, env: &Env) -> BTreeMap<StockId, Vec<KeyId>> {
-        let (mut asked, Unowned { keys, asked_to, next_round }) =
+        let (mut asked, Unowned { keys, asked_to, next_round, .. }) =
             (BTreeMap::<_, Vec<_>>::new(), &mut self.unowned);
         if asked_to.is_none() && env.now < *next_round {
             return asked;

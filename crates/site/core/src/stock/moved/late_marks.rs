@@ -45,10 +45,13 @@ impl Ledger {
     }
 }
 
-/// Whether the key is known to have been issued on terms that allowed one path. With no owner, the present terms decide:
+/// Whether the key is known to have been issued on terms that allowed one path. If its source cannot say, the present terms decide:
 /// a mark would be false for every pair that has always refused one path (journal/bugs/W2144.md).
 fn was_laxer(env: &Env, stock: StockId, HeldKey { stored, .. }: &HeldKey) -> bool {
-    let allowed =
-        if stock.source == env.me() { !stored.refuses_single_path } else { stored.allows_single_path };
-    stored.issued.is_some() && allowed && !stock.grade.shielded && env.config.topology.allows(AFTER_0_4)
+    let allowed = if stock.source == env.me() {
+        stored.issued.is_some() && !stored.refuses_single_path
+    } else {
+        stored.allows_single_path
+    };
+    allowed && !stock.grade.shielded && env.config.topology.allows(AFTER_0_4)
 }

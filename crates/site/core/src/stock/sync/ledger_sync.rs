@@ -165,6 +165,8 @@ impl LedgerSync {
     pub fn send_owners(env: &Env, ledger: &mut Ledger, shared: &mut Shared) {
         let owners = ledger.accounts.take_owners_due(env, shared.id);
         owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
+        let laxer = ledger.take_laxer(shared.id);
+        laxer.chunks(IDS_PER_REPORT).for_each(|part| shared.send(LedgerMessage::Laxer(part.to_vec())));
     }
 
     pub fn send_drops(ledger: &mut Ledger, shared: &mut Shared) {
