@@ -64,3 +64,14 @@ def after_another_operators_new_link(control: bool) -> Faults:
         net.admin("pull", dir=piet)
         stage("devices/east" in (piet / "nodes/centre/node.toml").read_text(), "Piet has Olga's change")
         yield from compare(net.dir, piet, "centre")
+
+
+@bug("L3481", "open", "starts without .'gateway.toml'.$", seconds=5)
+def without_its_gateway_file(control: bool) -> Faults:
+    """Piet copies the directory before Olga adds the file. In the control he copies it afterwards."""
+    with bundle(small(), "--kubernetes", "keys") as net:
+        net.must("--offline", "add-node", "centre", "--relay-only", "--at-km", 5, 0, "--host", "centre-0.keybraid.keys.svc")
+        piet = shutil.copytree(net.dir, scratch() / "piet")
+        (net.dir / "nodes/centre/gateway.toml").touch()
+        net.must("--offline", "add-node", "edge", "--relay-only", "--at-km", 9, 0, "--host", "edge-0.keybraid.keys.svc")
+        yield from compare(net.dir, net.dir if control else piet, "centre")

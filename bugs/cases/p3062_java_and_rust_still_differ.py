@@ -68,10 +68,20 @@ def serve(folder: Path) -> str:
 
 @bug("P3062", "fixed", seconds=20, programs=["java", "javac", "openssl"])
 def beside_the_rust_client(control: bool) -> Faults:
+    return compare(CASES, control)
+
+
+@bug("A3482", "open", "only Java takes", seconds=10, programs=["java", "javac", "openssl"])
+def with_any_extended_usage(control: bool) -> Faults:
+    usage = " extendedKeyUsage=anyExtendedKeyUsage"
+    return compare({"any extended usage": Case(CA, ADDRESS + usage, usage, False)}, control)
+
+
+def compare(cases: dict[str, Case], control: bool) -> Faults:
     classes = scratch()
     (classes / "Program.java").write_text(PROGRAM)
     must(run("javac", "-cp", GSON, "-d", classes, classes / "Program.java", *ROOT.glob("java/src/main/java/keybraid/*.java")))
-    for what, case in CASES.items():
+    for what, case in cases.items():
         folder, left_out = scratch(), case.trigger * control
         certify(folder, "ca", case.ca.replace(left_out, ""))
         certify(folder, "node", case.node.replace(left_out, ""), "-CA", "ca.pem", "-CAkey", "ca.key")

@@ -38,3 +38,15 @@ def in_a_mark(control: bool) -> Faults:
         if not within(8, west.reaches_far_end):
             print(net.log("west-agent"))
             yield f"`office` was not changed and passes nothing, with keyed = {west.metric('keyed')} and barred = {west.metric('barred')}"
+
+
+@bug("W3483", "open", "passes a mark", seconds=10, root=True, programs=PROGRAMS)
+def at_the_check() -> Faults:
+    with up(diamond()) as net:
+        west, _ = Site.both(net)
+        west.start_strongswan()
+        west.write_settings(with_lab(west, "mark_in = '0x10',"), INTERVAL_S, MAX_AGE_S)
+        must(west.check())
+        west.write_settings(with_lab(west, "mark_in = '0x1O',"), INTERVAL_S, MAX_AGE_S)
+        if west.check().returncode == 0:
+            yield "`--check` passes a mark that is no number"

@@ -22,6 +22,6 @@ The script has 1 and 2, and reads the manifests. Its controls, with no device an
 
 **Fix.** `items` lists the files that `node.toml` names as well as those that this directory has, and each is optional. A directory that lacks any of them, a device's included, leaves the Secret alone.
 
-**Left.** An apply from a directory that lacks a pod's `gateway.toml` removes it from the Secret. `status` then names the machine.
+**Left.** An apply from a directory that lacks a pod's `gateway.toml` removes it from the Secret. `status` then names the machine. That is [L3481](L3481.md).
 
 **Test.** `bugs/cases/l3064_apply_still_takes_a_pods_keys.py`.

@@ -23,6 +23,6 @@ Seen once each, and the same in 0.5.0: Java takes a node whose only extended usa
 
 **Fix.** DNS names go to the JDK's selector encoded, so it takes a wildcard and an underscore. The called host is added only if it is a name. An unknown critical extension is refused anywhere on the path.
 
-**Left.** The rare differences under "Seen once each", which 0.5.0 has too.
+**Left.** The rare differences under "Seen once each", which 0.5.0 has too. They are [A3482](A3482.md).
 
 **Test.** `bugs/cases/p3062_java_and_rust_still_differ.py`.

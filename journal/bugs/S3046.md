@@ -19,6 +19,6 @@
 
 **Fix.** The stale sessions end whether or not the guard loads, and then the tunnel leaves the shared lease. So only the tunnel with the slip stops.
 
-**Left.** `--check` does not judge the values that strongSwan parses.
+**Left.** `--check` does not judge the values that strongSwan parses. That is [W3483](W3483.md).
 
 **Test.** `bugs/cases/s3046_one_slip_stops_every_ipsec_tunnel.py`.
