@@ -1,6 +1,17 @@
 """A silent node is not retired while its witnesses could be hiding a later recorder (docs/operations.md)."""
 
-from bugs.rig import Client, Faults, Net, Shape, bug, deploy, links, stage, wait_for, within
+from bugs.rig import (
+    Client,
+    Faults,
+    Net,
+    Shape,
+    bug,
+    deploy,
+    links,
+    stage,
+    wait_for,
+    within,
+)
 
 NEAR, FAR = ["west", "north", "south", "mid"], ["east", "relay"]
 SHAPE = Shape(

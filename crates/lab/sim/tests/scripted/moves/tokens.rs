@@ -149,7 +149,7 @@ fn a_recorder_that_has_only_restarted_would_hold_up_no_new_token() {
     relocate(&mut net, &mut Mover::default(), "master-0", A, home);
     net.wait(60 * SECOND);
     let refused = refusal(&net.try_rekey(&with_token(8, Pair::new(0, home, B))));
-    open_bug("S3480", "still CatchingUp", || refused.into_iter().for_each(|it| panic!("it is still {it:?}")));
+    open_bug("S3480", "Some(CatchingUp)", || assert!(refused.is_none(), "it is still {refused:?}"));
 }
 
 #[test]
