@@ -186,6 +186,40 @@ impl Facts {
         self.withheld.front().map_or(self.drawn, |first| first.after)
     }
 
+    /// The first commit for which anything is withheld.
+    pub fn withheld_from(&self) -> u64 {
+        self.withheld.front().map_or(u64::MAX, |first| first.commit)
+    }
+
+    pub fn awaits_receipt_of(&self, commit: u64) -> bool {
+        self.withheld.back().is_some_and(|last| (last.commit, last.level) == (commit, Level::Received))
+    }
+
+    /// How many of the first withheld a standby may pass on, once it has been sent the commits up to this one.
+    fn passable(&self, sent: u64) -> usize {
+        self.withheld.iter().take_while(|it| it.commit <= sent && it.level == Level::Received).count()
+    }
+
+    /// The last ticket of which [`pass_on`](Self::pass_on) would leave no change withheld, if it has any to give.
+    pub fn passable_ticket(&self, sent: u64) -> Option<Ticket> {
+        let passable = self.passable(sent);
+        (passable > 0).then(|| self.withheld.get(passable).map_or(self.drawn, |next| next.after))
+    }
+
+    /// Adds to the unsent changes those that await only the standby's receipt of commits up to this one. The caller must
+    /// take them at once, and send them through the standby. Their facts stay withheld from all others.
+    ///
+    /// Returns the last commit that they wait for, or 0.
+    pub fn pass_on(&mut self, sent: u64) -> u64 {
+        let (passable, mut last) = (self.passable(sent), 0);
+        for withheld in self.withheld.range_mut(..passable) {
+            let changes = withheld.names.iter_mut().filter_map(|(name, value)| Some((name, value.take()?)));
+            self.unsent.get_or_insert_default().extend(changes.map(|(name, value)| (name.clone(), value)));
+            last = withheld.commit;
+        }
+        last
+    }
+
     pub fn withholds(&self, name: &RecordKey) -> bool {
         self.withheld.iter().any(|it| it.names.contains_key(name))
     }

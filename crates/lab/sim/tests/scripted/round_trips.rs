@@ -1,11 +1,12 @@
 //! How many round trips and messages a call takes, on lines like those between separate machines.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::wire::{MachineMessage, Packet};
+use keybraid_core::wire::{AFTER_0_5, MachineMessage, Packet};
 use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, SECOND, Side};
-use keybraid_sim::world::{Cut, Delivery, Fault, Request, Which};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
+use crate::recovery::estates::{retry_within, set_protocol};
 
 const TRIP: Micros = 2400;
 const SYNC: Micros = 700;
@@ -75,10 +76,83 @@ fn the_standbys_report_of_a_commit_confirms_its_replies() {
     assert_eq!(costs(&mut apart(&[A, B]), |_| Pair::a_to_b()), [ONE_WORD, ONE_WORD]);
 }
 
+/// The commit and the deed go to the standby, which reports its own sync and then the recorder's.
+const THROUGH_STANDBY: Cost = Cost { took: 3 * TRIP + SYNC, to_partners: 3, with_recorders: 2 };
+/// The standby's receipt, the recorder's sync and the standby's confirmation are each asked for in turn.
+const DIRECT: Cost = Cost { took: 4 * TRIP + SYNC, to_partners: 5, with_recorders: 2 };
+
 #[test]
-fn a_token_takes_two_more_trips() {
-    let issue = Cost { took: 4 * TRIP + SYNC, to_partners: 5, with_recorders: 2 };
-    assert_eq!(costs(&mut apart(&[A, B]), with_token), [issue, ONE_WORD]);
+fn a_token_takes_one_more_trip() {
+    assert_eq!(costs(&mut apart(&[A, B]), with_token), [THROUGH_STANDBY, ONE_WORD]);
+}
+
+#[test]
+fn or_two_until_the_upgrade_is_finalised() {
+    let mut net = apart(&[A, B]);
+    set_protocol(&mut net, AFTER_0_5 - 1);
+    assert_eq!(costs(&mut net, with_token), [DIRECT, ONE_WORD]);
+    set_protocol(&mut net, AFTER_0_5);
+    assert_eq!(costs(&mut net, |number| with_token(number + 128)), [THROUGH_STANDBY, ONE_WORD]);
+}
+
+/// A site with a standby, whose recorder has its tokens.
+fn recorded() -> Net {
+    let mut net = apart(&[A]);
+    net.rekey(&with_token(255));
+    net.rekey_for(SECOND, &Pair::a_to_b());
+    net
+}
+
+fn has_sent_deed_since(net: &Net, index: usize) -> bool {
+    net.sent[index..].iter().any(|it| it.from == A && !it.packet.deeds().is_empty())
+}
+
+#[test]
+fn a_standby_that_cannot_reach_the_recorder_costs_few_calls_any_time_and_none_its_token() {
+    let mut net = recorded();
+    let (recorder, cut) = (net.recorder(A), net.begin(Fault::Cut(A, Cut::OtherNodes).at(Which::Standby)));
+    let slow = (0..200).filter(|number| {
+        net.wait(10 * MILLISECOND);
+        Cost::of(&mut net, |net| net.rekey(&with_token(*number))).0.took > 25 * MILLISECOND
+    });
+    assert!(matches!(slow.count(), 1..=6));
+    assert_eq!(net.recorder(A), recorder);
+    net.end(cut);
+    net.wait(11 * SECOND);
+    net.rekey(&Pair::a_to_b());
+    assert_eq!(Cost::of(&mut net, |net| net.ask(&with_token(200))).0.took, THROUGH_STANDBY.took);
+
+    let cut = net.begin(Fault::Cut(A, Cut::OtherNodes).at(Which::Standby));
+    let keys = net.ask(&with_token(201)).unwrap();
+    net.restart(&[A], DiskFate::Empty);
+    net.end(cut);
+    retry_within(&mut net, 10 * SECOND, &with_token(201), &keys);
+}
+
+#[test]
+fn a_deed_that_the_standby_has_not_had_leaves_only_once_that_is_dropped_and_to_the_same_recorder() {
+    let mut net = recorded();
+    net.rekey(&with_token(0));
+    net.wait(10 * MILLISECOND);
+    let (recorder, sent) = (net.recorder(A), net.sent.len());
+    net.begin(Fault::Pause(A).at(Which::Standby));
+    let call = net.world().call_machine(A.into(), Request::Issue(with_token(1).request), Delivery::Whole);
+    while !net.world().machine(A.into()).unwrap().is_alone() {
+        assert!(!has_sent_deed_since(&net, sent), "a deed has passed the standby");
+        net.wait(TRIP / 10);
+    }
+    let (Cost { took, .. }, answer) = Cost::of(&mut net, |net| net.finish_asking(&with_token(1), call));
+    assert!(answer.unwrap().is_ok() && took <= 2 * (TRIP + SYNC), "it took {took} µs more");
+    net.rekey_for(SECOND, &Pair::a_to_b());
+    assert_eq!(net.recorder(A), recorder);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "a deed has passed the standby")]
+fn sending_it_again_any_sooner_is_caught() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::ResendUnreceived));
+    a_deed_that_the_standby_has_not_had_leaves_only_once_that_is_dropped_and_to_the_same_recorder();
 }
 
 #[test]

@@ -110,7 +110,10 @@ impl Machine {
                 recordings.on_record(port, from, session, number, entry)
             }
             (answer @ RecorderMessage::Recorded { .. }, State::Active(active)) => {
-                active.recorder.on_recorded(&mut self.parts, from, answer)
+                active.recorder.on_recorded(port, from.machine, Some(from.serial), answer)
+            }
+            (RecorderMessage::Recorded { .. }, State::Following(following)) => {
+                following.on_recorded(from.machine, bytes)
             }
             (RecorderMessage::Recorded { .. }, _) => {}
             (RecorderMessage::Seal { .. }, _) if replaced.is_copy => {}

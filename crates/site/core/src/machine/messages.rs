@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::api::MachineId;
 use crate::earmarks::Earmarking;
@@ -118,6 +119,8 @@ pub(crate) enum Order<Name = RecordKey, Value = Secret, Entry = AuditEntry> {
     CopiedTo(RecordKey),
     /// A standby that cannot read it has no list.
     Earmark(Earmarking),
+    /// Send this packet to the recorder, and pass its answers back. It may have deeds of the commits before it. Protocol 7.
+    ToRecorder(MachineId, ByteBuf),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -140,6 +143,8 @@ pub(crate) struct Follow {
     pub sent_at: Micros,
     /// By a call's place in `calls`, where the standby believes that its master and its slave have lived, if either has moved.
     pub homes: Vec<(usize, [Homes; 2])>,
+    /// The recorder's latest answer to an [`Order::ToRecorder`], if there is a new one.
+    pub recorded: Option<(MachineId, ByteBuf)>,
 }
 
 impl Follow {

@@ -6,11 +6,13 @@
 //! |---|---|
 //! | [`Recordings`] | What a machine keeps for the nodes that name it |
 //! | [`Session`] | An active run's side, with the witness of its [choice](crate::machine::roles::choice) |
+//! | [`Route`](route::Route) | Whether that session's entries go through the standby |
 //! | [`Recall`] | A successor's side: it seals the recorder, and fetches what its own disk lacks |
 
 mod fact;
 mod recall;
 mod recordings;
+mod route;
 mod session;
 
 pub(in crate::machine) use recall::Recall;
