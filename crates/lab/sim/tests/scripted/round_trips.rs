@@ -3,7 +3,7 @@
 use keybraid_bugs::open_bug;
 use keybraid_core::wire::{AFTER_0_5, MachineMessage, Packet};
 use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, SECOND, Side};
-use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Noise, Request, Which};
 
 use crate::net::*;
 use crate::recovery::estates::{retry_within, set_protocol};
@@ -159,6 +159,19 @@ fn sending_it_again_any_sooner_is_caught() {
 fn a_machine_with_no_standby_asks_its_recorder_once() {
     let once = || Cost { took: 2 * TRIP + SYNC, to_partners: 0, with_recorders: 2 };
     assert_eq!(costs(&mut apart(&[]), |_| Pair::a_to_b()), [once(), once()]);
+}
+
+#[test]
+fn and_soon_again_on_a_line_that_loses_messages() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(5 * SECOND, &pair);
+    net.begin(Fault::Noise(Noise { loss: 0.1, ..Noise::default() }));
+    let waits = (0..1000).map(|_| {
+        net.wait(50 * MILLISECOND);
+        Cost::of(&mut net, |net| net.ask(&pair)).0.took
+    });
+    let mean = waits.sum::<Micros>() / 1000;
+    assert!(mean < 4 * MILLISECOND, "the mean call took {mean} µs");
 }
 
 /// The active machine is paused `after` a call was made, and then cut off. Returns its answer, once its heir has served.
