@@ -1,0 +1,23 @@
+# K3510: an heir issues earmarked keys that crossed a link which has just been retired
+
+**Known issue.** If the active machine dies within 200 ms of `retire-link`, and the keys' destination has not heard from it since, its standby issues the erased keys, with no mark.
+
+**Found by** a model testing takeovers. New in `fb670b04`, and run on `93bc404b`.
+
+**Promise broken.** DEV13, and B10. By reading, `replace --force` and a replaced device take the same path ([K21](K21.md), [K5](K5.md)). Those were not run.
+
+**Takes** two ordinary faults, one of them in a short window. The window also needs a commit that issues and binds nothing. The script's is for a refused call of a capped master. By reading, a link's intake or a grant makes one too, but two tries with five more links did not meet one.
+
+**Steps.** West has a standby, and ready keys that crossed `north` and `south`. Kill east. Run `retire-link west north`. Once west's active machine has the edition, make a capped call there, and kill it. Start both again, run `sync`, and ask for keys.
+
+**Expected.** Keys over `south` only, marked as single-path.
+
+**Got.** `sync` exits with 0, and all 20 keys are unmarked. The trail shows that they crossed `north`. In longer runs so did all of 60, with up to 248 of a key's 256 bits.
+
+**How often.** 7 of 8 runs. With the kill a second later, 0 of 3. On `749389c6` and on 0.5.0, 0 of 3 each.
+
+**Cause,** by reading. `Node::follow_links` puts `Record::Generations` in the next commit, but the erasures of `ReadyKeys::discard_by_path` are stored only by the next tick, issue or bind. Nor do the keys leave the standby's list. So the heir finds generations that match its map, skips the sifting in `Node::inherit`, and renumbers keys that its ledger still has. Only the destination's report that it lacks them would stop that. A pledge is safe, since it is rewritten on any withdrawal.
+
+**A possible fix.** Store the ledger's changes in `follow_links`, so that no commit has the generations without the erasures.
+
+**Test.** `bugs/cases/k3510_heir_revives_a_retired_links_keys.py`.
