@@ -41,24 +41,44 @@ fn ask_at_once(net: &mut Net, pairs: &[Pair]) -> Vec<Served> {
     answers.map(|answer| answer.unwrap().unwrap()).collect()
 }
 
-/// P2431. Two are for the vote, two for the session, and one each for new IDs and the recorder.
+fn slow_lines(net: &mut Net) -> FaultId {
+    let line = Conditions { round_trip_ms: (TRIP / MS) as f64, ..Conditions::default() };
+    net.begin(Fault::Line(line.at(Place::Everywhere)))
+}
+
+/// Two are for the vote, two for the session, and one each for new IDs and the recorder.
+#[track_caller]
+fn assert_first_key_after_six_round_trips(net: &mut Net, pair: &Pair) {
+    slow_lines(net);
+    let (heir, began) = (net.world().resolve(A, Which::Standby), net.now());
+    net.begin(Fault::Pause(A).at(Which::Active));
+    let call = net.begin_asking(pair);
+    while machine(net, heir).role == Role::Standby {
+        net.wait(MS);
+    }
+    let gave_up = net.now();
+    let keys = net.finish_asking(pair, call).unwrap().unwrap();
+    assert!(net.now() - gave_up < 7 * TRIP, "it took {} us", net.now() - gave_up);
+    assert!(!net.collect(pair, &keys).unwrap().possible_repeat && net.now() - began < DEADLINE);
+}
+
+/// P2431.
 #[test]
 fn an_heir_gives_its_first_key_after_six_round_trips() {
     for pair in [Pair::a_to_b(), with_token(1)] {
-        let (mut net, _) = near_stock();
-        let line = Conditions { round_trip_ms: (TRIP / MS) as f64, ..Conditions::default() };
-        net.begin(Fault::Line(line.at(Place::Everywhere)));
-        let (heir, began) = (net.world().resolve(A, Which::Standby), net.now());
-        net.begin(Fault::Pause(A).at(Which::Active));
-        let call = net.begin_asking(&pair);
-        while machine(&mut net, heir).role == Role::Standby {
-            net.wait(MS);
-        }
-        let gave_up = net.now();
-        let keys = net.finish_asking(&pair, call).unwrap().unwrap();
-        assert!(net.now() - gave_up < 7 * TRIP, "it took {} us", net.now() - gave_up);
-        assert!(!net.collect(&pair, &keys).unwrap().possible_repeat && net.now() - began < DEADLINE);
+        assert_first_key_after_six_round_trips(&mut near_stock().0, &pair);
     }
+}
+
+/// P2431. Its pledge listed only keys that were long gone.
+#[test]
+fn so_it_does_if_the_stock_was_far_for_a_while() {
+    let (mut net, pair) = near_stock();
+    let lines = slow_lines(&mut net);
+    rekey_closely(&mut net, 70 * SECOND, &[&pair]);
+    net.end(lines);
+    rekey_closely(&mut net, 10 * SECOND, &[&pair]);
+    assert_first_key_after_six_round_trips(&mut net, &pair);
 }
 
 #[test]
