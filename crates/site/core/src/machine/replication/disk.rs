@@ -116,8 +116,8 @@ impl Disk {
     }
 
     /// Call on every poll.
-    pub fn prepare(&mut self, port: &mut Port, is_running: bool) {
-        let records = self.records.as_ref().filter(|_| !is_running);
+    pub fn prepare(&mut self, port: &mut Port, may_load: bool) {
+        let records = self.records.as_ref().filter(|_| may_load);
         port.wake = port.wake.min(self.preload.step(port.time(), port.config.id, records));
     }
 
