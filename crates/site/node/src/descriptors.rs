@@ -1,5 +1,7 @@
 //! Shares out the files that the process may open, so that callers cannot take those that the store needs.
 
+use std::os::fd::{AsFd, OwnedFd};
+
 use anyhow::{Result, ensure};
 use keybraid_config::Loaded;
 use keybraid_https::ServeLimits;
@@ -11,6 +13,19 @@ const FOR_EACH_PEER: usize = 4;
 const MAX_PEER_HANDSHAKES: usize = 4096;
 const MAX_SCRAPERS: usize = 4096;
 const LEAST_FOR_CALLERS: usize = 64;
+/// The kernel's table has a slot for each descriptor up to the highest.
+const HIGHEST: u64 = 1 << 16;
+/// Two machines have few connections to each other, and some may be closing.
+const FOR_PARTNER: u64 = 16;
+
+/// While the result is kept, a process that dies closes this socket before its callers'.
+///
+/// Linux closes files from the highest descriptor down, and takes 16 ms for a thousand connections. A standby takes over
+/// when its partner's closes, which is one of the oldest.
+pub(crate) fn close_first(socket: impl AsFd) -> Option<OwnedFd> {
+    let limit = rlimit::Resource::NOFILE.get_soft().ok()?.min(HIGHEST);
+    rustix::io::fcntl_dupfd_cloexec(socket, limit.checked_sub(FOR_PARTNER)? as i32).ok()
+}
 
 /// How many connections each listener may hold.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,5 +59,24 @@ impl Allowance {
         let (peer_handshakes, scrapers) = (MAX_PEER_HANDSHAKES.min(spare / 16), MAX_SCRAPERS.min(spare / 16));
         let connections = connections.min(spare - handshakes - peer_handshakes - scrapers);
         Self { connections, handshakes, peer_handshakes, scrapers }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::fd::AsRawFd;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn a_socket_that_is_to_close_first_is_above_later_ones_and_ends_with_its_copy() {
+        let (own, mut other) = UnixStream::pair().unwrap();
+        let copy = close_first(&own).unwrap();
+        let later = Vec::from_iter((0..100).map(|_| own.try_clone().unwrap()));
+        assert!(later.iter().all(|it| it.as_raw_fd() < copy.as_raw_fd()));
+        drop((own, later, copy));
+        assert_eq!(other.read(&mut [0]).unwrap(), 0);
     }
 }

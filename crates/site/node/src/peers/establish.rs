@@ -22,6 +22,7 @@ use super::greeting::Greeter;
 use super::names::Names;
 use super::stamps::Stamps;
 use super::{PeerEvent, PeerEvents};
+use crate::descriptors::close_first;
 use crate::framing::{PING_PROTOCOL, UPGRADED_PROTOCOL, agree_within, push_frame};
 use crate::logging::{Throttle, explain};
 use crate::timings::Meter;
@@ -61,6 +62,7 @@ pub async fn dial(
     }
     let stamps = Stamps::new(Some(greeter.config.clone()), meter);
     let config = greeter.config.borrow().clone();
+    let is_partner = peer.node == config.core.id;
     // Boxed, so that an open connection's task does not keep room for a handshake.
     let (error, retry_after) = match connect(&config, &names, peer).await {
         Err(error) => (error, RETRY_UNREACHABLE),
@@ -69,6 +71,7 @@ pub async fn dial(
             match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None, opening))).await
             {
                 Ok((stream, _, identity)) => {
+                    let _copy = is_partner.then(|| close_first(&stream.get_ref().0.0));
                     return connection::run(stream, peer, identity, drain, true, events, stamps).await;
                 }
                 Err(error) => (error, RETRY_REJECTED),
@@ -173,6 +176,7 @@ impl Reception {
             }
             Ok((stream, peer, identity)) => {
                 let drain = Drain::new(peer.node == own_node);
+                let _copy = (peer.node == own_node).then(|| close_first(&stream.get_ref().0.0));
                 let stamps = Stamps::new(Some(self.greeter.config), self.meter);
                 connection::run(stream, peer, identity, drain, false, self.events, stamps).await;
             }
