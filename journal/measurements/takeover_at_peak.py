@@ -5,6 +5,7 @@
     takeover_at_peak.py KEYBRAID FOLDER CAPACITY        # the faults
     takeover_at_peak.py KEYBRAID FOLDER CAPACITY hang   # each active machine's syncs hang for a second instead
     takeover_at_peak.py KEYBRAID FOLDER CAPACITY stall  # the masters' active machine stalls for 30 to 150 ms instead
+    takeover_at_peak.py KEYBRAID FOLDER CAPACITY again  # it is killed, and its heir 3 s after its restart
 
 Two sites with standbys are joined by two relays. Each site's active machine is killed, and then each is paused, for a second.
 The four machines share out half of the allowed cores. FOLDER is replaced, and keeps the logs and the history.
@@ -34,6 +35,7 @@ STALLS = [
     (15, "node-pause", "a", 0.1),
     (21, "node-pause", "a", 0.15),
 ]
+AGAIN = [(3, "node-kill", "a", 1.0), (7, "node-kill", "a", 1.0)]
 NETWORK = """
 node = [{ name = "a" }, { name = "r1", relay_only = true }, { name = "b" }, { name = "r3", relay_only = true }]
 link = [
@@ -76,7 +78,8 @@ def main() -> None:
     program, folder = sys.argv[1], Path(sys.argv[2])
     capacity = float(sys.argv[3]) if sys.argv[3:] else None
     hangs = sys.argv[4:] == ["hang"]
-    faults = STALLS if sys.argv[4:] == ["stall"] else FAULTS if capacity and not hangs else []
+    kinds = {"": FAULTS, "stall": STALLS, "again": AGAIN, "hang": []}
+    faults = kinds["".join(sys.argv[4:])] if capacity else []
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     (folder / "network.toml").write_text(NETWORK)

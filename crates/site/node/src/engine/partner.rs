@@ -1,6 +1,6 @@
 //! What this machine can tell its callers about its partner.
 
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use keybraid_core::Role;
@@ -16,6 +16,16 @@ const TAKEOVER_WITHIN: Duration = Duration::from_millis(100);
 const RETURN_IS_NEWS_FOR: Duration = Duration::from_secs(6);
 /// At this pace, handshakes leave a standby with one core the time to confirm replies.
 const MS_PER_HANDSHAKE: usize = 3;
+/// More cores bring the time for all of them down to this. They may be shared with other nodes.
+const SOON_ENOUGH_MS: usize = 1000;
+
+/// A partner is taken to have as many.
+static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+
+fn dial_within_ms(callers: usize, cores: usize) -> usize {
+    let on_one_core = callers * MS_PER_HANDSHAKE;
+    (on_one_core / cores).max(on_one_core.min(SOON_ENOUGH_MS))
+}
 
 #[derive(Default)]
 pub struct Partner {
@@ -77,7 +87,7 @@ impl Partner {
         match own_role {
             Role::Standby | Role::CatchingUp => Some((PASSED_ON, 1)),
             Role::Active if connected_at.is_some_and(|at| now < at + RETURN_IS_NEWS_FOR) => {
-                Some((DIAL_PARTNER_WITHIN_MS, callers() * MS_PER_HANDSHAKE))
+                Some((DIAL_PARTNER_WITHIN_MS, dial_within_ms(callers(), *CORES)))
             }
             _ => None,
         }
@@ -127,7 +137,8 @@ mod tests {
         let (partner, now) = (Partner::default(), Instant::now());
         assert_eq!(partner.hint(now, || 2000), None);
         partner.on_connected(now);
-        assert_eq!(partner.hint(now, || 2000), Some((DIAL_PARTNER_WITHIN_MS, 6000)));
+        assert_eq!(partner.hint(now, || 200), Some((DIAL_PARTNER_WITHIN_MS, 600)));
+        assert_eq!([1, 2, 4, 32].map(|cores| dial_within_ms(2000, cores)), [6000, 3000, 1500, 1000]);
         assert_eq!(partner.hint(now + RETURN_IS_NEWS_FOR, || 2000), None);
         partner.on_own_role(Role::Standby);
         assert_eq!(partner.hint(now, || 2000), Some((PASSED_ON, 1)));
