@@ -45,7 +45,7 @@ def keys_over_the_retired_link(killed_after_s: float) -> int:
         return sum(["west", "north", "east"] in it["paths"] for it in entries)
 
 
-@bug("K3510", "open", "crossed the retired link", seconds=60)
+@bug("K3510", "fixed", seconds=60)
 def killed_as_the_link_is_retired(control: bool) -> Faults:
     for _ in range(1 if control else 8):
         if crossed := keys_over_the_retired_link(1 if control else 0.005):

@@ -1,6 +1,4 @@
-# K3510: an heir issues earmarked keys that crossed a link which has just been retired
-
-**Known issue.** If the active machine dies within 200 ms of `retire-link`, and the keys' destination has not heard from it since, its standby issues the erased keys, with no mark.
+# K3510: an heir issued earmarked keys that crossed a link which has just been retired
 
 **Found by** a model testing takeovers. New in `fb670b04`, and run on `93bc404b`.
 
@@ -18,6 +16,8 @@
 
 **Cause,** by reading. `Node::follow_links` puts `Record::Generations` in the next commit, but the erasures of `ReadyKeys::discard_by_path` are stored only by the next tick, issue or bind. Nor do the keys leave the standby's list. So the heir finds generations that match its map, skips the sifting in `Node::inherit`, and renumbers keys that its ledger still has. Only the destination's report that it lacks them would stop that. A pledge is safe, since it is rewritten on any withdrawal.
 
-**A possible fix.** Store the ledger's changes in `follow_links`, so that no commit has the generations without the erasures.
+**Fix.** A source that ends any listed key releases its whole list, and a release goes ahead of the next commit. So a standby that has the generations has no list from before them, and one that lacks them sifts as it starts. Storing the erasures at once would have mended only this cause of an ending, in one long turn.
+
+**Cost.** The stock has no earmarks until a commit later.
 
 **Test.** `bugs/cases/k3510_heir_revives_a_retired_links_keys.py`.

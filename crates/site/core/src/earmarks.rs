@@ -4,8 +4,9 @@
 //! It releases them ahead of need. A release goes just before a commit, and counts once that has ended: the standby has
 //! then had it, or no view can name the standby. So no run has taken a key that is on an heir's list, and no disk says so.
 //!
-//! The list is only in the standby's memory, and lasts for one session. The source may end or renumber such a key without a
-//! word. So an heir renumbers each before a pair has it, and the destination reports any that it lacks.
+//! The list is only in the standby's memory, and lasts for one session. A source that ends a listed key releases the
+//! whole list, but does not wait for that. So an heir renumbers each key before a pair has it, and the destination reports
+//! any that it lacks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

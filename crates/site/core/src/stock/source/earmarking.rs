@@ -58,6 +58,13 @@ impl Bar {
         }
     }
 
+    /// The key's erasure may be stored later than its cause, as with a link's retirement. A release goes before both.
+    pub fn on_ended(&mut self, key_bytes: u32, id: KeyId) {
+        if self.covers(key_bytes, id) {
+            self.give_up();
+        }
+    }
+
     /// Its next review releases the whole list.
     pub fn give_up(&mut self) {
         self.is_given_up = !self.serials.is_empty();
