@@ -1,6 +1,6 @@
 # P52: a standby that loses packets can hold up the active machine
 
-**Known issue.** A standby whose own interface loses 40% of its packets can hold up the active machine for over 200 ms, in one spell of some thousands.
+**Known issue.** A standby whose own interface loses 40% of its packets can hold up the active machine for over 200 ms, in about one spell of a thousand.
 
 **Found by** a model whose change added packets, and so changed which ones the test loses. No shipment is involved.
 
@@ -10,4 +10,4 @@
 
 With [P51](P51.md)'s repeated pings it showed in none of 1,080 spells, against one before. That is too few to call it fixed. Nor did it show in 3,600 more at 25% to 60%, before or after [replies needed fewer round trips](../decisions/round-trips.md).
 
-**Test.** `no_spell_of_loss_at_a_standby_would_cost_a_rekey` in `crates/lab/sim/tests/scripted/bad_lines.rs` runs spells until one costs a rekey, and may fail by the luck of the draw. Regular cuts of 10 to 80 ms did not stage it.
+**Test.** `no_spell_of_loss_at_a_standby_would_cost_a_rekey` in `crates/lab/sim/tests/scripted/bad_lines.rs` runs spells until one costs a rekey, and is expected to fail. With 3 s between spells in place of 7, it showed in 5 of 6,000 at 35% to 45%. Regular cuts of 10 to 80 ms did not stage it.

@@ -245,12 +245,20 @@ fn a_lossy_standby_never_takes_the_node() {
     assert!(heavy.1 + misses <= 1, "P52 is far rarer than that");
 }
 
-/// It takes a run of bad luck, which one spell in some thousands has. This stops at the first.
+/// It takes a run of bad luck, which about one spell in a thousand has if they come this often. This stops at the first.
 #[test]
 fn no_spell_of_loss_at_a_standby_would_cost_a_rekey() {
-    let mut losses = (0..100).map(|step| 0.4 + f64::from(step) / 10_000.0);
-    let costly = losses.find(|loss| lossy_spells(Target::Standby, *loss).1 > 0);
-    timing_bug("P52", "was missed", || assert_eq!(costly, None, "a rekey was missed"));
+    let (mut net, pair) = covered(20.0);
+    let costly = (0..20_000).find(|_| {
+        let spell = lay(&mut net, Place::Interface(A, Target::Standby), 0.0, None, 0.4);
+        let misses = misses_in(&mut net, SECOND, &pair);
+        net.end(spell);
+        net.within(10 * SECOND, |net| net.status(A).machine.covered);
+        net.wait(3 * SECOND);
+        net.sent.clear();
+        misses > 0
+    });
+    open_bug("P52", "was missed", || assert_eq!(costly, None, "a rekey was missed"));
 }
 
 #[test]
