@@ -15,7 +15,7 @@ const RECENT: std::time::Duration = std::time::Duration::from_secs(120);
 impl Engine {
     /// All but what only the API sees, which it adds.
     pub(super) fn report(&self) -> StatusReport {
-        let config = self.config.borrow().clone();
+        let config = self.config.clone();
         let mut status = self.machine.status();
         if super::now(self.started).micros < self.leaves_until {
             (status.ready, status.machine.is_serving) = (false, false);
@@ -85,7 +85,7 @@ impl Engine {
         if raised {
             self.alarms.insert(alarm, tokio::time::Instant::now());
         }
-        crate::history::log_alarm(&self.config.borrow(), alarm, raised);
+        crate::history::log_alarm(&self.config, alarm, raised);
     }
 }
 
