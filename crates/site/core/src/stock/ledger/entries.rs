@@ -234,6 +234,20 @@ impl Entries {
         }
     }
 
+    /// The page whose first place has this ID has just been loaded from `record`, which holds `count` keys. Once all of
+    /// them have been read they are only kept, and packing them later would have to encode them again.
+    pub fn pack_if_settled(&mut self, first: KeyId, record: &Arc<Secret>, count: usize) {
+        self.take_back_lent();
+        let Some(page) = self.pages.get_mut(&number_of(first)) else { return };
+        let is_settled =
+            |keys: &&Keys| keys.len() == count && keys.iter().all(|(_, held)| held.stored.stage.is_read());
+        if let Some(keys) = page.keys.get().filter(is_settled) {
+            page.packed = Some(Packed::in_page(first, record.clone(), keys));
+            page.keys.take();
+            self.unpacked.get_mut().remove(&number_of(first));
+        }
+    }
+
     fn keys_of(&self, number: u64) -> Option<&Keys> {
         self.pages.get(&number).map(|page| page.look(number, &self.unpacked))
     }

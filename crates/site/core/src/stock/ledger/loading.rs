@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use super::storage::Log;
 use super::{Accounts, HeldKey, Ledger, Promise, State, StoredKey, pages};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
-use crate::{KeyId, NodeId};
+use crate::{KeyId, NodeId, Secret};
 
 impl Accounts {
     /// Leaves a ready key of this source as a run that started from the disk would find it.
@@ -62,13 +63,24 @@ impl Ledger {
     }
 
     /// Returns how many keys it holds, or `None` if it is damaged. Keys' own records come first.
-    pub(super) fn load_page(&mut self, me: NodeId, stock: StockId, page: u64, value: &[u8]) -> Option<usize> {
-        let keys = pages::decode(pages::id_at(stock, page.checked_mul(pages::PAGE_KEYS)?), value)?;
-        let count = keys.len();
+    pub(super) fn load_page(
+        &mut self,
+        me: NodeId,
+        stock: StockId,
+        page: u64,
+        record: &Arc<Secret>,
+    ) -> Option<usize> {
+        let first = pages::id_at(stock, page.checked_mul(pages::PAGE_KEYS)?);
+        let keys = pages::decode(first, record.expose())?;
+        let (count, mut has_others) = (keys.len(), false);
         for (untagged, stored) in keys {
-            if self.get(stock, untagged).is_none() {
-                self.load(me, stock, untagged, stored, false);
+            match self.get(stock, untagged) {
+                None => self.load(me, stock, untagged, stored, false),
+                Some(_) => has_others = true,
             }
+        }
+        if let Some(account) = self.accounts.find_account_mut(stock).filter(|_| !has_others) {
+            account.entries.pack_if_settled(first, record, count);
         }
         Some(count)
     }

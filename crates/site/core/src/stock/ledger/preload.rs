@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::mem::{replace, take};
 use std::ops::Bound::{self, Excluded, Included};
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::Ledger;
 use super::pages::{ids_of_page, page_of, serials_of_page};
@@ -209,13 +210,13 @@ impl Building {
     }
 
     /// Returns how many keys the record holds.
-    fn load(&mut self, me: NodeId, name: &RecordKey, value: &Secret) -> usize {
+    fn load(&mut self, me: NodeId, name: &RecordKey, value: &Arc<Secret>) -> usize {
         let keys = journal::decode(name).and_then(|record| match record {
             Record::Key(stock, untagged) => {
                 self.ledger.load(me, stock, untagged, journal::decode(value.expose())?, true);
                 Some(1)
             }
-            Record::Page(stock, page) => self.ledger.load_page(me, stock, page, value.expose()),
+            Record::Page(stock, page) => self.ledger.load_page(me, stock, page, value),
             Record::Deposit(stock, untagged) => {
                 self.ledger.deposits.insert((stock, untagged), journal::decode(value.expose())?);
                 Some(1)

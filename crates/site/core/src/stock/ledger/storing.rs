@@ -203,6 +203,19 @@ mod tests {
         assert_eq!(keys(&ledger), before);
     }
 
+    #[test]
+    fn a_standby_packs_a_page_as_it_loads_it_if_every_key_has_been_read() {
+        let (mut env, mut ledger, mut disk) = (Env::for_tests(), Ledger::default(), Disk::new());
+        bind(&mut ledger, &mut env, 0..640);
+        (0..640).for_each(|n| issue(&mut ledger, &mut env, id_at(STOCK, n), Some(n as u8)));
+        (0..600).for_each(|n| _ = ledger.on_read_under(STOCK, id_at(STOCK, n), [1; 16]));
+        ledger.store_all(&mut env);
+        commit(&mut env, &mut disk, &mut Preload::default());
+        let loaded = reload(&mut env, &disk);
+        assert_eq!(disk.values().filter(|page| std::sync::Arc::strong_count(page) == 2).count(), 9);
+        assert_eq!(keys(&loaded), keys(&ledger));
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
