@@ -126,7 +126,7 @@ async fn show(scenario: Scenario) -> Result<(DrillReport, String)> {
     let (_, entry) = issued.context("the audit trail lacks a key that was served")?;
     println!("One of them, key {}, reached both its applications in {:.1} ms.", entry.id, rekey.wait_ms);
     println!("The audit trail says that its {} bits took these paths:", entry.key_bits);
-    for path in &entry.paths {
+    for path in entry.paths.iter() {
         let names: Vec<_> = path.iter().map(|node| network.node(*node).name.as_str()).collect();
         println!("    {}", names.join(" -> "));
     }

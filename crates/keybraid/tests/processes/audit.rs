@@ -356,8 +356,8 @@ async fn a_returning_machine_copies_the_entries_that_it_missed_whatever_their_da
         master: "alice".into(),
         slave: "bob".into(),
         key_bits: 256,
-        paths: Vec::new(),
-        path_bits: Vec::new(),
+        paths: Default::default(),
+        path_bits: Default::default(),
         hybrid: false,
         certificate: None,
     });

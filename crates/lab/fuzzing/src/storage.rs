@@ -81,8 +81,8 @@ pub fn entry_of(key: u8) -> AuditEntry {
         master: format!("m{}", key % 2).into(),
         slave: "s".into(),
         key_bits: 256,
-        paths: vec![[NodeId(0), NodeId(1)].into()],
-        path_bits: vec![8],
+        paths: [[NodeId(0), NodeId(1)].into()].into(),
+        path_bits: [8].into(),
         hybrid: true,
         certificate: key.is_multiple_of(2).then_some(keybraid_core::ShortFingerprint([key; 8])),
     }

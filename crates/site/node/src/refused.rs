@@ -229,8 +229,8 @@ mod tests {
             master,
             slave,
             key_bits: 256,
-            paths: vec![],
-            path_bits: vec![],
+            paths: Default::default(),
+            path_bits: Default::default(),
             hybrid: true,
             certificate: None,
         }

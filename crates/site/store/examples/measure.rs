@@ -57,8 +57,8 @@ fn batch(commit: u64, rekeys: u64, life: u64) -> Outcome<Batch> {
             master: "master-1234".into(),
             slave: "slave-1234".into(),
             key_bits: 256,
-            paths: vec![[1, 2, 3, 4].map(NodeId).into(), [1, 5, 6, 7, 4].map(NodeId).into()],
-            path_bits: vec![248, 8],
+            paths: [[1, 2, 3, 4].map(NodeId).into(), [1, 5, 6, 7, 4].map(NodeId).into()].into(),
+            path_bits: [248, 8].into(),
             hybrid: true,
             certificate: keybraid_core::ShortFingerprint::of("5d1c09e7b2a4f863"),
         });

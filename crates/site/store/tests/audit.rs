@@ -31,8 +31,8 @@ fn entry(index: u64, start_ms: u64) -> AuditEntry {
         master: format!("master-{}", index % 20).into(),
         slave: format!("slave-{}", index % 3).into(),
         key_bits: 256,
-        paths: vec![[NodeId(1), NodeId(2)].into(), [NodeId(1), NodeId(3), NodeId(2)].into()],
-        path_bits: vec![248, 8],
+        paths: [[NodeId(1), NodeId(2)].into(), [NodeId(1), NodeId(3), NodeId(2)].into()].into(),
+        path_bits: [248, 8].into(),
         hybrid: false,
         certificate: None,
     }

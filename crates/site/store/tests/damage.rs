@@ -26,8 +26,8 @@ fn fill(store: &Store, blocks: u64, start_ms: u64) -> Vec<AuditEntry> {
         master: "alice".into(),
         slave: "bob".into(),
         key_bits: 256,
-        paths: vec![],
-        path_bits: vec![],
+        paths: Default::default(),
+        path_bits: Default::default(),
         hybrid: false,
         certificate: None,
     };

@@ -135,7 +135,8 @@ mod tests {
     fn census(period_ms: Range<u64>, entries: &[(&str, u64, AuditEvent, KeyId, &str)]) -> Census {
         let mut census = Census::new(period_ms);
         for &(node, unix_ms, event, id, slave) in entries {
-            let (master, slave, paths) = ("alice".into(), slave.into(), vec![[NodeId(0), NodeId(1)].into()]);
+            let (master, slave, paths) =
+                ("alice".into(), slave.into(), [[NodeId(0), NodeId(1)].into()].into());
             let entry = AuditEntry {
                 unix_ms,
                 event,
@@ -144,7 +145,7 @@ mod tests {
                 slave,
                 key_bits: 8,
                 paths,
-                path_bits: vec![],
+                path_bits: Default::default(),
                 hybrid: true,
                 certificate: None,
             };

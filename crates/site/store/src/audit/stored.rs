@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::marker::PhantomData;
 
-use keybraid_core::{AuditEntry, AuditEvent, KeyId, NodeId, Path, ShortFingerprint};
+use keybraid_core::{AuditEntry, AuditEvent, AuditPaths, KeyId, NodeId, PathBits, ShortFingerprint};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Entry, Event};
@@ -11,7 +11,7 @@ use super::{Entry, Event};
 /// Hashes cover the postcard form of these, so no variant or field may ever change or move. To
 /// record something more, use an [`Event`], or add a variant at the end.
 #[derive(Serialize, Deserialize)]
-pub enum Stored<'a, Paths = Cow<'a, [Path]>, Bits = Cow<'a, [u32]>> {
+pub enum Stored<'a, Paths = Cow<'a, AuditPaths>, Bits = Cow<'a, PathBits>> {
     Key(#[serde(borrow)] Key<'a, Paths>),
     Created(u64),
     Restarted(u64),
@@ -50,12 +50,13 @@ impl<'a> From<&'a AuditEntry> for Stored<'a> {
             hybrid,
             certificate,
         } = entry;
-        let key = Key { unix_ms, event, id, master, slave, key_bits, paths: paths.into() };
+        let key = Key { unix_ms, event, id, master, slave, key_bits, paths: Cow::Borrowed(paths) };
+        let path_bits = Cow::Borrowed(path_bits);
         match (certificate, hybrid) {
-            (Some(certificate), _) => Self::CalledKey(key, path_bits.into(), hybrid, certificate.0),
-            (None, true) => Self::HybridKey(key, path_bits.into()),
+            (Some(certificate), _) => Self::CalledKey(key, path_bits, hybrid, certificate.0),
+            (None, true) => Self::HybridKey(key, path_bits),
             (None, false) if path_bits.is_empty() => Self::Key(key),
-            (None, false) => Self::SharedKey(key, path_bits.into()),
+            (None, false) => Self::SharedKey(key, path_bits),
         }
     }
 }
@@ -79,10 +80,10 @@ impl From<Stored<'_>> for Entry {
             _ => (matches!(stored, Stored::HybridKey(..)), None),
         };
         let (Key { unix_ms, event, id, master, slave, key_bits, paths }, path_bits) = match stored {
-            Stored::Key(key) => (key, Vec::new()),
+            Stored::Key(key) => (key, PathBits::default()),
             Stored::SharedKey(key, path_bits)
             | Stored::HybridKey(key, path_bits)
-            | Stored::CalledKey(key, path_bits, ..) => (key, path_bits.into()),
+            | Stored::CalledKey(key, path_bits, ..) => (key, path_bits.into_owned()),
             Stored::Created(unix_ms) => return Self::Created { unix_ms },
             Stored::Restarted(unix_ms) => return Self::Restarted { unix_ms },
             Stored::RolledBack(unix_ms) => return Self::RolledBack { unix_ms },
@@ -96,7 +97,7 @@ impl From<Stored<'_>> for Entry {
             master,
             slave,
             key_bits,
-            paths: paths.into(),
+            paths: paths.into_owned(),
             path_bits,
             hybrid,
             certificate,
