@@ -272,7 +272,8 @@ impl Facts {
 
     pub fn take_changes(&mut self, most_bytes: usize) -> Vec<Change> {
         if let Some(unsent) = self.unsent.as_mut().filter(|_| self.leaving.len() == 0) {
-            let mut all = Vec::from_iter(std::mem::take(unsent));
+            let mut all = Vec::from_iter(unsent.drain());
+            unsent.shrink_to(2 * all.len().max(DELETIONS_PER_PART));
             all.sort_unstable_by(|a, b| a.0.cmp(&b.0));
             self.leaving = all.into_iter();
         }

@@ -12,8 +12,8 @@ use super::{Machine, State};
 use crate::env::STARVED_SLACK;
 use crate::numbered::Numbered;
 use crate::{
-    Denied, EndedWait, IssueRequest, MILLISECOND, Micros, Node, Output, Progress, Refusal, RequestId, SECOND,
-    Served,
+    Denied, EndedWait, IssueRequest, KeyId, MILLISECOND, Micros, Node, Output, Progress, Refusal, RequestId,
+    SECOND, Served, ShortList,
 };
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
@@ -31,7 +31,7 @@ pub(super) struct Calls {
     /// Only slaves' calls are left up to this one.
     spared_to: Option<(Micros, RequestId)>,
     /// Evidence of reading that may be on no disk yet, each with when it came.
-    read: VecDeque<(Micros, Call)>,
+    read: VecDeque<(Micros, ShortList<KeyId, 1>, Progress)>,
     serving_since: Micros,
     /// Those that this machine has refused, and not its node.
     pub refused: BTreeMap<Refusal, u64>,
@@ -50,8 +50,8 @@ impl Calls {
         match call {
             Call::Issue(id, request) => self.enter(*id, now.saturating_sub(request.queued), call),
             Call::Collect(id, request) => self.enter(*id, now.saturating_sub(request.time_spent()), call),
-            Call::Replied { progress: Progress::Read | Progress::ReadUnder(_), .. } => {
-                self.read.push_back((now, call.clone()))
+            Call::Replied { ids, progress: progress @ (Progress::Read | Progress::ReadUnder(_)) } => {
+                self.read.push_back((now, ids[..].into(), *progress))
             }
             Call::Replied { .. } | Call::Expect { .. } => {}
         }
@@ -73,14 +73,17 @@ impl Calls {
         }
         while self
             .read
-            .pop_front_if(|(came, _)| now >= self.serving_since.max(*came) + STORED_WITHIN)
+            .pop_front_if(|(came, ..)| now >= self.serving_since.max(*came) + STORED_WITHIN)
             .is_some()
         {}
     }
 
     /// For a node that has yet to get them. It spends no key on one that this machine has refused by then.
     pub fn unanswered(&self, now: Micros) -> impl Iterator<Item = Call> {
-        let read = self.read.iter().map(|(_, call)| call.clone());
+        let read = self
+            .read
+            .iter()
+            .map(|(_, ids, progress)| Call::Replied { ids: ids.to_vec(), progress: *progress });
         read.chain(self.unanswered.iter().map(move |(_, (came, call))| match call.clone() {
             Call::Issue(id, request) => Call::Issue(
                 id,

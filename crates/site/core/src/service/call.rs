@@ -4,7 +4,7 @@ use crate::facts::Ticket;
 use crate::journal::{Pending, Stored};
 use crate::stock::Order;
 use crate::waiting::Wait;
-use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, WaitingFor};
+use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, RequestId, Served, ShortList, WaitingFor};
 
 pub(super) struct Call {
     pub id: RequestId,
@@ -25,13 +25,15 @@ pub(super) enum Stage {
 /// Keys that have been taken for a call. They leave once their audit entries are durable, and the second member has
 /// done its part.
 pub(super) struct Reply {
-    pub ids: Vec<KeyId>,
+    pub ids: ShortList<KeyId, 1>,
     pub served: Pending<Served>,
     pub to: Caller,
     /// The order, if its keys were taken from a bind that was under way. It starts again if that fails.
     pub unbound: Option<Box<Order>>,
     /// The order, if the reply is to be [kept](super::overdue) for a next try.
     pub watched: Option<Box<Order>>,
+    /// The [round](crate::trail_copies::TrailCopies::round) in which it has asked for a sync of its audit entries.
+    pub asked_in: Option<u64>,
 }
 
 pub(super) enum Caller {

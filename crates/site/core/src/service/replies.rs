@@ -38,7 +38,13 @@ pub(super) fn are_entries_copied(env: &mut Env, ids: impl IntoIterator<Item = Ke
 }
 
 impl Reply {
-    pub fn look(mut self, env: &mut Env, stocks: &mut Stocks, deadline: Micros, is_behind: bool) -> Step {
+    pub fn look(
+        mut self,
+        env: &mut Env,
+        stocks: &mut Stocks,
+        deadline: Micros,
+        is_behind: impl FnOnce() -> bool,
+    ) -> Step {
         if let (Caller::Master(Backing::Destination(order)), false) = (&self.to, env.tenure.is_alone()) {
             stocks.common.ledger.tell_deeds_of(env, self.ids.iter().copied());
             self.to = Caller::Master(Backing::confirmed(env, order.clone()));
@@ -76,8 +82,12 @@ impl Reply {
         // An earlier try may have done all the rest.
         let is_confirmed = matches!(self.to, Caller::Master(Backing::None | Backing::Destination(_)))
             || self.watched.as_ref().is_none_or(|order| env.tenure.confirm_since(order.arrived));
-        let is_backed = are_entries_copied(env, self.ids.iter().copied()) && is_backed && is_confirmed;
-        if !is_backed && !planted::has(Bug::ReplyUnconfirmed) {
+        let is_backed = is_backed && is_confirmed;
+        // Most looks find the second member still awaited, and each entry is a few cache misses away.
+        let round = (!env.tenure.is_alone()).then(|| env.journal.copies.round());
+        let has_asked = std::mem::replace(&mut self.asked_in, round) == round;
+        let are_copied = (is_backed || !has_asked) && are_entries_copied(env, self.ids.iter().copied());
+        if !(is_backed && are_copied || planted::has(Bug::ReplyUnconfirmed)) {
             return self.wait_for_second(env, stocks);
         }
         // A bind can be undone until it is durable here too, so the look that sends the keys must check it.
@@ -91,7 +101,7 @@ impl Reply {
                 }
             }
         }
-        if (is_behind || !is_deposited) && env.journal.is_done(&self.served) {
+        if env.journal.is_done(&self.served) && (!is_deposited || is_behind()) {
             return Step::Wait(WaitingFor::Answer, Stage::Reply(self));
         }
         let mut served = match env.journal.release(self.served) {

@@ -41,8 +41,7 @@ impl<Call> Table<Call> {
         env.wake_at(due);
     }
 
-    pub fn take_due(&mut self, env: &mut Env, news: News) -> Vec<Call> {
-        let mut due = Vec::new();
+    pub fn take_due(&mut self, env: &mut Env, news: News, due: &mut Vec<Call>) {
         for (&what, queue) in self.0.iter_mut().filter(|(_, queue)| !queue.calls.is_empty()) {
             if news.concerns(what) {
                 queue.due = 0;
@@ -56,7 +55,6 @@ impl<Call> Table<Call> {
                 due.append(&mut queue.calls);
             }
         }
-        due
     }
 
     pub fn remove(&mut self, what: WaitingFor, is_it: impl Fn(&Call) -> bool) -> Option<Call> {

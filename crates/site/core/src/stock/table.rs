@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::end::End;
 use crate::env::Env;
 use crate::wire::{StockId, Ticket};
-use crate::{Grade, NodeId};
+use crate::{Grade, NodeId, Priority};
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -21,6 +21,12 @@ pub(super) struct Table {
 impl Table {
     pub fn get(&self, id: StockId) -> Option<&End> {
         self.ends.get(&id)
+    }
+
+    pub fn has_any_from(&self, source: NodeId, destination: NodeId) -> bool {
+        let grade = Grade { priority: Priority::Guaranteed, shielded: false };
+        let next = self.ends.range(StockId { source, destination, grade }..).next();
+        next.is_some_and(|(id, _)| (id.source, id.destination) == (source, destination))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &End> {

@@ -76,6 +76,7 @@ pub(crate) struct TrailCopies {
     has_standby: bool,
     is_wanted: bool,
     wants_sync: bool,
+    round: u64,
     /// This recorder's sync may outlast a call, and then only a next try can be served.
     pub is_far: bool,
     /// The last deliveries that such a recorder has stored, oldest first. A slave's next try need wait for no other.
@@ -196,6 +197,11 @@ impl TrailCopies {
 
 /// For a reply.
 impl TrailCopies {
+    /// It changes whenever replies that wait must [ask](Self::let_reply_go) for their entries again.
+    pub fn round(&self) -> u64 {
+        self.round
+    }
+
     /// Whether each entry about these keys is on a second disk, or in a commit that waits for one.
     /// The recorder is asked to sync any that needs it.
     pub fn let_reply_go(&mut self, ids: impl IntoIterator<Item = KeyId>) -> bool {
@@ -238,7 +244,7 @@ impl TrailCopies {
 
     /// Whether commits wait for a standby, as those did that have ended since the last call.
     pub fn set_standby(&mut self, has_standby: bool) {
-        self.has_standby = has_standby;
+        self.round += u64::from(std::mem::replace(&mut self.has_standby, has_standby) != has_standby);
         if !has_standby {
             self.keep_those_for_standby();
         }
@@ -255,7 +261,7 @@ impl TrailCopies {
         self.waiting.since_mut(0).for_each(|(_, it)| it.is_hurried = false);
         self.backlog = self.waiting.iter().map(|(serial, _)| serial).collect();
         (self.fresh, self.unstored, self.wants_sync, self.is_far) = Default::default();
-        self.time_to_spare = None;
+        (self.time_to_spare, self.round) = (None, self.round + 1);
     }
 
     /// Whether the disk has any that wait.

@@ -175,7 +175,10 @@ impl Disk {
         }
         self.queued.writes.extend(self.overwritten.follow(&batch.writes));
         self.queued.writes.append(&mut batch.writes);
-        self.queued.audit.append(&mut batch.audit);
+        match self.queued.audit.is_empty() {
+            true => self.queued.audit = batch.audit,
+            false => self.queued.audit.append(&mut batch.audit),
+        }
         self.written += 1;
         self.written
     }

@@ -185,7 +185,11 @@ impl Storage {
                 )
             };
             let has_place = |(stock, untagged): &&Place| *untagged == id_at(*stock, untagged.serial());
-            let lines = |keys: &[Place]| (keys[0].0, keys.iter().filter(has_place).map(line).collect());
+            let lines = |keys: &[Place]| {
+                let mut lines = Vec::with_capacity(keys.len());
+                lines.extend(keys.iter().filter(has_place).map(line));
+                (keys[0].0, lines)
+            };
             let log: Log = self.changed.chunk_by(|a, b| a.0 == b.0).map(lines).collect();
             env.journal.put(Record::Log(self.logs.end), &log);
             self.logs.end += 1;
