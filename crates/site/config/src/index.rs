@@ -1,6 +1,5 @@
 //! The directory as one node holds it: some 20 bytes and the name for each application. It is in shards, which
-//! copies share, so that a change copies only one. The first shard fills before any other is used, since each call looks
-//! up its pair, and names that lie together take fewer cache misses.
+//! copies share, so that a change copies only one.
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::BuildHasher;
@@ -17,8 +16,6 @@ use super::text::Fingerprint;
 
 const MAX_NAME_BYTES: usize = 1024;
 const SHARDS: usize = 1 << u8::BITS;
-/// As many as a table of 16,384 slots holds.
-const FIRST_SHARD_NAMES: usize = 14_336;
 
 /// A name's shard, and where it starts among that one's names. No name ever leaves, so this stays the same.
 type Place = (u8, u32);
@@ -222,9 +219,10 @@ impl AppIndex {
         Ok((History { home, earlier }, refuge))
     }
 
-    /// The shard for a name that the first lacks. A table goes by the lowest and the highest bits of a hash.
-    fn later_shard(&self, hash: u64) -> Option<u8> {
-        (self.shard(0).enrolments.len() >= FIRST_SHARD_NAMES).then_some(((hash >> 32) as u8).max(1))
+    /// A table goes by the lowest and the highest bits of a hash.
+    fn locate(&self, name: &str) -> (u8, u64) {
+        let hash = self.hasher.hash_one(name);
+        ((hash >> 32) as u8, hash)
     }
 
     fn shard(&self, number: u8) -> &Shard {
@@ -232,17 +230,13 @@ impl AppIndex {
     }
 
     fn entry(&self, name: &str) -> Option<Enrolment> {
-        let hash = self.hasher.hash_one(name);
-        let find = |number| {
-            let Shard { names, enrolments, .. } = self.shard(number);
-            enrolments.find(hash, |entry| names[entry.name_range()] == *name).copied()
-        };
-        find(0).or_else(|| find(self.later_shard(hash)?))
+        let (number, hash) = self.locate(name);
+        let shard = self.shard(number);
+        shard.enrolments.find(hash, |entry| shard.names[entry.name_range()] == *name).copied()
     }
 
     fn entry_mut(&mut self, name: &str) -> Result<&mut Enrolment> {
-        let hash = self.hasher.hash_one(name);
-        let shard = self.entry(name).map(|known| known.shard).or(self.later_shard(hash)).unwrap_or(0);
+        let (shard, hash) = self.locate(name);
         let Shard { names, enrolments, .. } = Arc::make_mut(&mut self.shards[usize::from(shard)]);
         let name_at = u32::try_from(names.len()).context("the directory has too many names")?;
         let rehash = |entry: &Enrolment| self.hasher.hash_one(&names[entry.name_range()]);
@@ -439,20 +433,6 @@ mod tests {
         // A revocation appended to the file must not be silently outvoted by the earlier line.
         let twice = "{\"name\":\"x\",\"node\":\"a\"}\n{\"name\":\"x\",\"node\":\"a\",\"revoked\":true}";
         assert!(error(twice).contains("listed twice"));
-    }
-
-    #[test]
-    fn the_first_shard_fills_before_any_other_and_a_change_leaves_a_name_where_it_is() {
-        let line = |n| format!("{{\"name\":\"{n}\",\"node\":\"b\"}}\n");
-        let mut index = build(&(0..FIRST_SHARD_NAMES + 100).map(line).collect::<String>()).unwrap();
-        for n in 0..FIRST_SHARD_NAMES + 100 {
-            let name = n.to_string();
-            let place = index.find(&name).unwrap().place();
-            assert_eq!(
-                (place.0 == 0, index.entry_mut(&name).unwrap().place()),
-                (n < FIRST_SHARD_NAMES, place)
-            );
-        }
     }
 
     #[test]
