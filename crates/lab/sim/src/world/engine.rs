@@ -65,6 +65,7 @@ pub(super) struct Taken {
     pub actions: Vec<Act>,
     pub heard: Heard,
     pub nanos: u64,
+    pub is_polled: bool,
     /// Zero unless it was measured.
     pub cpu: Duration,
     /// These are read while the machine is still in its thread's cache.
@@ -90,7 +91,7 @@ impl Turn {
         let began = (measures_cpu || cost == TurnCost::Timed).then(ThreadTime::now);
         let (mut counted, mut actions, mut heard) = (0, Vec::new(), Heard::default());
         let old_moves = machine.moves().clone();
-        let is_quiet = matches!(told, Told::Synced) && machine.can_hear_of_sync_later();
+        let answers = matches!(told, Told::Synced).then(|| machine.quiet_sync()).flatten();
         for event in told.into_events() {
             counted += event_nanos(id.node, &event);
             if let Event::Message { from, bytes } = &event {
@@ -98,10 +99,15 @@ impl Turn {
                 heard.recorder |= is_from_recorder(bytes);
             }
             heard.map |= matches!(event, Event::Rearrange(_));
-            machine.handle(clock, event);
+            match answers {
+                Some(_) => machine.on_quiet_sync(clock),
+                None => machine.handle(clock, event),
+            }
         }
-        if !is_quiet {
-            machine.poll(clock, &mut actions);
+        let is_polled = answers.is_none();
+        match answers {
+            Some(answers) => actions.extend(answers.into_iter().map(|it| it.into_action(clock.micros))),
+            None => machine.poll(clock, &mut actions),
         }
         let cpu = began.map_or(Duration::ZERO, |it| it.elapsed());
         let nanos = match cost {
@@ -126,6 +132,7 @@ impl Turn {
             actions,
             heard,
             nanos,
+            is_polled,
             cpu,
             wake_at,
             first_needed_mask,

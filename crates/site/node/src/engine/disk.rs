@@ -6,10 +6,11 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use keybraid_core::{Batch, COMMITS_IN_FLIGHT, Input};
+use keybraid_core::{Action, Batch, COMMITS_IN_FLIGHT, Input, Micros, SyncAnswer};
 use keybraid_store::{Store, StoreError, audit};
 
 use super::handle::{DiskFailure, EngineHandle, Event};
+use crate::peers::Outbox;
 use crate::timings::Meter;
 
 pub enum Job {
@@ -38,9 +39,10 @@ pub struct Disk {
 enum NextSync {
     #[default]
     Wakes,
-    IsQuiet,
+    /// The thread that ends it sends these.
+    IsQuiet(Vec<(Outbox, SyncAnswer)>),
     /// It was, and the engine has yet to ask.
-    EndedAt(Instant),
+    EndedAt(Micros),
 }
 
 /// A thread that does the oldest job each time that it is woken.
@@ -53,6 +55,8 @@ struct Worker {
 struct Shared {
     store: Store,
     meter: Meter,
+    /// Time 0 of the core's clock.
+    started: Instant,
     next_sync: Arc<Mutex<NextSync>>,
     /// Held until the job that was taken has its place in the store's order.
     queue: Mutex<mpsc::Receiver<Job>>,
@@ -61,25 +65,30 @@ struct Shared {
 const NO_PANIC: &str = "the disk's threads do not panic";
 
 impl Disk {
-    pub fn start(store: Store, engine: EngineHandle) -> std::io::Result<Self> {
+    pub fn start(store: Store, engine: EngineHandle, started: Instant) -> std::io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
         let (meter, next_sync) = (engine.meter.clone(), Arc::<Mutex<_>>::default());
-        let shared =
-            Arc::new(Shared { store, meter, next_sync: next_sync.clone(), queue: Mutex::new(queue) });
+        let shared = Arc::new(Shared {
+            store,
+            meter,
+            started,
+            next_sync: next_sync.clone(),
+            queue: Mutex::new(queue),
+        });
         let workers = (0..COMMITS_IN_FLIGHT).map(|_| Worker::start(shared.clone(), engine.clone()));
         Ok(Self { jobs, workers: workers.collect::<Result<_, _>>()?, next_sync })
     }
 
     /// The next commit to end will not wake the engine, which must call [`end_quiet`](Self::end_quiet) before its next turn.
-    pub fn keep_quiet(&self) {
-        *self.next_sync.lock().expect(NO_PANIC) = NextSync::IsQuiet;
+    pub fn keep_quiet(&self, answers: Vec<(Outbox, SyncAnswer)>) {
+        *self.next_sync.lock().expect(NO_PANIC) = NextSync::IsQuiet(answers);
     }
 
     /// Returns when a commit has ended meanwhile, if one has.
-    pub fn end_quiet(&self) -> Option<Instant> {
+    pub fn end_quiet(&self) -> Option<Micros> {
         match std::mem::take(&mut *self.next_sync.lock().expect(NO_PANIC)) {
             NextSync::EndedAt(at) => Some(at),
-            NextSync::Wakes | NextSync::IsQuiet => None,
+            NextSync::Wakes | NextSync::IsQuiet(_) => None,
         }
     }
 
@@ -118,6 +127,26 @@ impl Worker {
 }
 
 impl Shared {
+    /// Returns false if the engine must be woken instead.
+    fn end_quietly(&self, ended: Instant) -> bool {
+        let ended_at = ended.duration_since(self.started).as_micros() as Micros;
+        let mut next = self.next_sync.lock().expect(NO_PANIC);
+        let NextSync::IsQuiet(answers) = &mut *next else { return false };
+        // They are queued under the lock, so that they go ahead of whatever the engine's next turn sends.
+        let outboxes = Vec::from_iter(answers.drain(..).map(|(outbox, answer)| {
+            match answer.into_action(ended_at) {
+                Action::Send { bytes, .. } => outbox.hold(&bytes),
+                Action::ToPartner { bytes, .. } => outbox.hold(bytes.expose()),
+                _ => unreachable!("an answer is a message"),
+            };
+            outbox
+        }));
+        *next = NextSync::EndedAt(ended_at);
+        drop(next);
+        outboxes.iter().for_each(Outbox::write_now);
+        true
+    }
+
     fn do_next_job(&self) -> Result<Option<Event>, StoreError> {
         let (store, queue) = (&self.store, self.queue.lock().expect(NO_PANIC));
         match queue.recv().expect("a job is queued before each waking") {
@@ -126,11 +155,7 @@ impl Shared {
                 store.commit_overlapping(&batch, || drop(queue))?;
                 let ended = Instant::now();
                 self.meter.sync(ended - began);
-                match &mut *self.next_sync.lock().expect(NO_PANIC) {
-                    next @ NextSync::IsQuiet => *next = NextSync::EndedAt(ended),
-                    _ => return Ok(Some(Event::Input(Input::Synced))),
-                }
-                Ok(None)
+                Ok((!self.end_quietly(ended)).then_some(Event::Input(Input::Synced)))
             }
             Job::Load => store.records().map(|all| Some(Event::Machine(keybraid_core::Event::Loaded(all)))),
             Job::ReadTrail { time_ms, from } => {

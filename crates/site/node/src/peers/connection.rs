@@ -1,137 +1,28 @@
-//! One open connection to another node: its queue, and the task that moves its bytes.
+//! One open connection to another node: the task that moves its bytes.
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keybraid_core::{Line, MAX_MESSAGE_BYTES, MachineId};
 use keybraid_tls::Identity;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
+use super::outbox::{Drain, Outbox};
 use super::stamps::Stamps;
 use super::substream::Substreams;
 use super::{PeerEvent, PeerEvents};
-use crate::framing::{Stamp, push_frame, read_frame};
+use crate::framing::{Stamp, read_frame};
 
-const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// Room for messages that the engine has yet to take. Connections wait for it in turn.
 static UNREAD_BYTES: Semaphore = Semaphore::const_new(4 * MAX_MESSAGE_BYTES);
-/// A buffer that a burst made larger than this is freed.
-const KEPT_BUFFER_BYTES: usize = 16 << 10;
 /// A connection is closed after this many quiet checks in a row.
 const IDLE_CHECKS: u32 = 6;
 const IDLE_CHECK_EVERY: Duration = Duration::from_secs(30);
-
-/// Messages, framed. Those between a node's own two machines hold key, and leave no copy behind.
-struct Frames {
-    bytes: Vec<u8>,
-    hold_key: bool,
-}
-
-impl Frames {
-    fn new(hold_key: bool) -> Self {
-        Self { bytes: Vec::new(), hold_key }
-    }
-
-    fn with_room_for(&mut self, more: usize) -> &mut Vec<u8> {
-        if self.hold_key && self.bytes.len() + more > self.bytes.capacity() {
-            let mut larger = Vec::with_capacity(2 * self.bytes.len() + more);
-            larger.extend(&self.bytes);
-            self.clear();
-            self.bytes = larger;
-        }
-        &mut self.bytes
-    }
-
-    fn clear(&mut self) {
-        if self.hold_key {
-            keybraid_types::wipe(&mut self.bytes);
-        }
-        self.bytes.clear();
-        self.bytes.shrink_to(KEPT_BUFFER_BYTES);
-    }
-}
-
-impl Drop for Frames {
-    fn drop(&mut self) {
-        self.clear();
-    }
-}
-
-struct Queue {
-    frames: Mutex<Frames>,
-    filled: Notify,
-}
-
-/// Where the engine leaves messages. All that it leaves in one turn goes out in one write.
-#[derive(Clone)]
-pub struct Outbox(Arc<Queue>);
-
-pub struct Drain(Arc<Queue>);
-
-impl Drain {
-    pub fn new(holds_key: bool) -> Self {
-        Self(Arc::new(Queue { frames: Frames::new(holds_key).into(), filled: Notify::new() }))
-    }
-
-    pub fn outbox(&self) -> Outbox {
-        Outbox(self.0.clone())
-    }
-
-    /// What has been queued so far, unless it holds key, or is more than a socket takes unread.
-    pub fn take_first(&self) -> Vec<u8> {
-        const MOST: usize = 32 << 10;
-        let mut frames = self.0.frames.lock().expect("never poisoned");
-        match frames.hold_key || frames.bytes.len() > MOST {
-            true => Vec::new(),
-            false => std::mem::take(&mut frames.bytes),
-        }
-    }
-
-    /// They could not be sent after all.
-    pub fn put_back(&self, first: Vec<u8>) {
-        self.0.frames.lock().expect("never poisoned").bytes.splice(..0, first);
-    }
-}
-
-impl Outbox {
-    /// Drops the message if the queue is full. The core sends again what matters.
-    pub fn push(&self, message: &[u8]) {
-        let mut frames = self.0.frames.lock().expect("never poisoned");
-        if frames.bytes.len() + message.len() <= MAX_QUEUED_BYTES {
-            push_frame(frames.with_room_for(size_of::<u32>() + message.len()), message);
-            drop(frames);
-            self.0.filled.notify_one();
-        }
-    }
-
-    /// Counts as a use of the connection, and sends nothing.
-    pub fn keep_open(&self) {
-        self.0.filled.notify_one();
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.frames.lock().expect("never poisoned").bytes.is_empty()
-    }
-
-    /// Moves what is queued here to the end of another queue.
-    pub fn divert_to(&self, other: &Outbox) {
-        let mut frames = self.0.frames.lock().expect("never poisoned");
-        other
-            .0
-            .frames
-            .lock()
-            .expect("never poisoned")
-            .with_room_for(frames.bytes.len())
-            .extend(&frames.bytes);
-        frames.clear();
-        other.0.filled.notify_one();
-    }
-}
 
 /// The engine's handle on a connection. Dropping it closes the connection.
 pub struct Connection {
@@ -146,10 +37,10 @@ pub struct Connection {
 
 /// Announces the connection, then carries messages both ways until it closes.
 pub async fn run(
-    stream: impl AsyncRead + AsyncWrite,
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
     peer: MachineId,
     identity: Identity,
-    Drain(queue): Drain,
+    drain: Drain,
     dialled: bool,
     events: PeerEvents,
     stamps: Stamps,
@@ -157,18 +48,18 @@ pub async fn run(
     static SERIALS: AtomicU64 = AtomicU64::new(0);
     let line = Line { machine: peer, serial: SERIALS.fetch_add(1, Ordering::Relaxed) };
     let (_keep_open, dropped) = oneshot::channel();
-    let (outbox, opened) = (Outbox(queue.clone()), Instant::now());
+    let (outbox, opened) = (drain.outbox(), Instant::now());
     let shared = outbox.clone();
     let substreams = Substreams::new(dialled, move |message| shared.push(message));
     let connection = Connection { line, identity, dialled, opened, outbox, substreams, _keep_open };
     let _ = events.send(PeerEvent::Opened(Box::new(connection))).await;
 
     let (reader, writer) = tokio::io::split(stream);
-    let used = AtomicBool::new(true);
+    let (used, stamps) = (AtomicBool::new(true), Arc::new(stamps));
     let mut quiet_checks = 0;
     let error = tokio::select! {
         biased;
-        Err(error) = write_queued(writer, &queue, &used, &stamps) => Some(error),
+        Err(error) = drain.write_to(writer, stamps.clone(), &used) => Some(error),
         Err(error) = read_messages(reader, line, &events, &used, &stamps) => Some(error),
         () = fall_idle(&used, &mut quiet_checks) => None,
         _ = dropped => None,
@@ -179,28 +70,6 @@ pub async fn run(
         _ => error.to_string(),
     });
     let _ = events.send(PeerEvent::Closed { line, cause }).await;
-}
-
-async fn write_queued(
-    mut writer: impl AsyncWrite + Unpin,
-    queue: &Queue,
-    used: &AtomicBool,
-    stamps: &Stamps,
-) -> io::Result<Infallible> {
-    let mut frames = Frames::new(queue.frames.lock().expect("never poisoned").hold_key);
-    loop {
-        queue.filled.notified().await;
-        std::mem::swap(&mut frames, &mut queue.frames.lock().expect("never poisoned"));
-        used.store(true, Ordering::Relaxed);
-        if !frames.bytes.is_empty()
-            && let Some(stamp) = stamps.next().map(Stamp::encode)
-        {
-            push_frame(frames.with_room_for(size_of::<u32>() + stamp.len()), &stamp);
-        }
-        writer.write_all(&frames.bytes).await?;
-        writer.flush().await?;
-        frames.clear();
-    }
 }
 
 async fn read_messages(
@@ -239,6 +108,7 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
+    use crate::framing::push_frame;
 
     /// The connection, its later events and its far end.
     async fn accept() -> (Box<Connection>, mpsc::Receiver<PeerEvent>, DuplexStream) {
@@ -280,6 +150,40 @@ mod tests {
             tokio::time::timeout(IDLE_CHECK_EVERY, read_messages(&flood[..], from, &events, &used, &stamps))
                 .await;
         assert!(unread.len() <= 4);
+    }
+
+    /// The stream takes 64 bytes at a time.
+    #[tokio::test]
+    async fn what_another_thread_writes_or_leaves_unwritten_keeps_its_place() {
+        let (accepted, _events, mut far) = accept().await;
+        let messages = [1, 200, 2, 300, 3].map(|length| vec![length as u8; length]);
+        for round in [&messages[..1], &messages[1..2], &messages[1..]] {
+            for message in round {
+                let write = || (accepted.outbox.hold(message), accepted.outbox.write_now());
+                std::thread::scope(|scope| drop(scope.spawn(write)));
+            }
+            accepted.outbox.push(b"last");
+            for message in round.iter().map(Vec::as_slice).chain([&b"last"[..]]) {
+                assert_eq!(read_frame(&mut far).await.unwrap(), message);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_held_message_leaves_without_the_connections_task() {
+        let (accepted, _events, mut far) = accept().await;
+        accepted.outbox.hold(b"stored");
+        accepted.outbox.write_now();
+        assert_eq!(futures_util::FutureExt::now_or_never(read_frame(&mut far)).unwrap().unwrap(), b"stored");
+    }
+
+    #[tokio::test]
+    async fn a_connection_closes_although_its_outbox_is_kept() {
+        let (accepted, _events, mut far) = accept().await;
+        let outbox = accepted.outbox.clone();
+        drop(accepted);
+        assert_eq!(read_frame(&mut far).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+        outbox.write_now();
     }
 
     #[tokio::test]

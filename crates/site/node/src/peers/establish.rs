@@ -17,9 +17,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::{TlsConnector, TlsStream};
 
-use super::connection::{self, Drain};
+use super::connection;
 use super::greeting::Greeter;
 use super::names::Names;
+use super::outbox::Drain;
 use super::stamps::Stamps;
 use super::{PeerEvent, PeerEvents};
 use crate::descriptors::close_first;

@@ -7,6 +7,7 @@ mod establish;
 mod greeting;
 mod json;
 mod names;
+mod outbox;
 mod ping;
 mod stamps;
 mod substream;
@@ -22,11 +23,12 @@ use tokio::time::Instant;
 
 pub use ahead::connect_ahead;
 pub use connection::Connection;
-use connection::{Drain, Outbox};
 pub use establish::{Found, Stream, accept_peers, dial_for, probe, within};
 pub use greeting::Greeter;
 pub use json::{STALL_LIMIT, receive, receive_rest, send, send_rest};
 use names::Names;
+use outbox::Drain;
+pub use outbox::Outbox;
 pub use ping::{Pinged, ping};
 pub use substream::Substream;
 
@@ -157,11 +159,16 @@ impl Peers {
 
     /// On the connection with this serial number, if that is still open.
     pub fn send(&mut self, to: MachineId, serial: Option<u64>, message: &[u8]) {
-        let find = |serial| self.peers.get(&to)?.connections.iter().find(|open| open.line.serial == serial);
-        match serial.and_then(find) {
-            Some(connection) => connection.outbox.push(message),
+        match serial.and_then(|serial| self.outbox_of(Line { machine: to, serial })) {
+            Some(outbox) => outbox.push(message),
             None => self.outbox(to).push(message),
         }
+    }
+
+    /// `None` once it has closed.
+    pub fn outbox_of(&self, line: Line) -> Option<&Outbox> {
+        let connections = &self.peers.get(&line.machine)?.connections;
+        connections.iter().find(|open| open.line == line).map(|open| &open.outbox)
     }
 
     /// On every open connection, so that it comes before whatever is sent later. It does not dial.

@@ -51,7 +51,7 @@ pub(in crate::machine) struct Disk {
     /// The last write of each outstanding commit.
     committing: InFlight<u64>,
     /// When the last commit ended.
-    synced_at: Option<Micros>,
+    pub synced_at: Option<Micros>,
     loading: bool,
 }
 
@@ -218,6 +218,13 @@ impl Disk {
 
     pub fn durable(&self) -> u64 {
         self.durable
+    }
+
+    /// How many writes the commit in flight holds, if its end will leave none unsynced and nothing else to begin.
+    pub fn writes_of_only_commit(&self) -> Option<u64> {
+        let (_, last_write) = self.committing.oldest()?;
+        let is_all = *last_write == self.written && self.copy.is_none();
+        is_all.then_some(self.written - self.durable)
     }
 
     pub fn has_hung(&self, now: Micros) -> bool {
