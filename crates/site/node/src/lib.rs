@@ -21,6 +21,8 @@ mod foresee;
 mod fragments;
 pub mod framing;
 mod history;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod key_service;
 mod logging;
 pub mod memory;
