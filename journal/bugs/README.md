@@ -107,7 +107,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2403](K2403.md) (**open**): after a lost disk, a key gets the longest lifetime of any key between the same two nodes
 - [K2404](K2404.md) (**open**): a peer's key that comes to both of a gateway's machines at once can be collected under two tokens
 - [K2406](K2406.md): a key that had been read came again, marked
-- [K2407](K2407.md) (**open**): a single-path key loses its mark if its pair's terms narrow, its source loses its disk and its destination's goes back
+- [K2407](K2407.md): a single-path key loses its mark if its pair's terms narrow, its source loses its disk and its destination's goes back
 - [K2441](K2441.md) (**open**): each restart of the master's node starts a key's lifetime again
 - [K2443](K2443.md) (**limit**): key is used twice after a false `thaw`, or once snapshots of running processes are resumed
 - [K2445](K2445.md) (**open**): the directory keeps each mask in the clear although the machines use an HSM
@@ -132,8 +132,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3092](K3092.md) (**open**): `storage-key` and `renew` still move a linked key from its device to beside the data
 - [K3094](K3094.md): while a backlog is being erased, another pair's keys are served half a minute past their lifetime
 - [K3097](K3097.md): `replace` silently puts the storage key beside the data, although `node.toml` kept it on another device
-- [K3201](K3201.md) (**open**): after a site is lost with no recovery, a key that was read there under a token can go to another call
+- [K3201](K3201.md): after a site is lost with no recovery, a key that was read there under a token can go to another call
 - [K3220](K3220.md) (**open**): the last keys of a backlog between sites can be collected past their lifetime
+- [K3510](K3510.md): an heir issued earmarked keys that crossed a link which has just been retired
 
 ## Saved data is lost
 
@@ -324,7 +325,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2273](L2273.md) (**limit**): a link discards its reserve when its witnesses restart together
 - [L2311](L2311.md) (**open**): audit entries are lost if a node with no standby and its recorder each lose a disk, however far apart
 - [L2405](L2405.md): the test that a relayed key outlives a move and its gateway's disk failed once
-- [L2410](L2410.md) (**open**): a key within a site that has no wrap yet gets none once its slave has moved
+- [L2410](L2410.md): a key within a site that has no wrap yet gets none once its slave has moved
 - [L2411](L2411.md): a waiting key was missing from a copy of its node's files
 - [L2414](L2414.md): a full link seemed to draw a third of a device's key, where the manual says a fifth
 - [L2444](L2444.md) (**limit**): a key is lost if both of its nodes lose their disks before one has sent it to the other
@@ -341,6 +342,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3060](L3060.md): the proxy's new probes reset a connection whose sender has closed in order, and its last bytes are lost
 - [L3064](L3064.md): with real link devices, an apply from another directory still leaves a pod unable to start
 - [L3222](L3222.md): a key within a site that comes back to an old disk gets a lifetime that has since been lowered
+- [L3481](L3481.md) (**open**): an apply from a directory that lacks a pod's `gateway.toml` removes it from the pod
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -459,6 +461,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A2873](A2873.md): the Java client takes keys from servers whose certificates the Rust client refuses
 - [A3047](A3047.md): `revoke` waits in silence while `approve` asks its question, or `export` is in a pager
 - [A3095](A3095.md) (**open**): `revoke` still waits while `apply --dry-run` is in a pager
+- [A3482](A3482.md) (**open**): the Java client judges some rare certificates differently from the Rust one
 
 ## Wrong answers
 
@@ -707,7 +710,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2623](W2623.md): `report` lists an orderly restart as a takeover from a machine that "was paused, or short of CPU"
 - [W2624](W2624.md): for a read-only bundle, a second `storage-key --no-wait` exits with 0 and makes no new key
 - [W2625](W2625.md): a restored directory has no Kubernetes manifests, and no later change writes them
-- [W2741](W2741.md) (**open**): in a pod, a node whose sync has failed is restarted on the same disk, and `status` is clean
+- [W2741](W2741.md): in a pod, a node whose sync has failed is restarted on the same disk, and `status` is clean
 - [W2760](W2760.md): `explain` blames a healthy site's start or witnesses for refusals that an unfinished move causes
 - [W2761](W2761.md): ten seconds of 401s page the operator nearly a minute after they have ended
 - [W2762](W2762.md): after a blackout, links that are filling each raise tickets that they "will be dry within 5 minutes"
@@ -730,9 +733,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3026](W3026.md): after a lost disk, a retry gets a second key if its slave has moved and the pair has been shielded
 - [W3044](W3044.md): a gateway's machine with no `gateway.toml` passes every check, and counts as cover
 - [W3061](W3061.md): after more than 256 collections at once, the Python client gives a replayed ID its key again, with no mark
-- [W3080](W3080.md) (**open**): a recorder that was replaced while it was cut off passes for whole, and a retry gets a second key
+- [W3080](W3080.md): a recorder that was replaced while it was cut off passes for whole, and a retry gets a second key
 - [W3098](W3098.md): in a second copy, `renew` of a machine whose key is in a token exits with 0 and renews nothing
 - [W3221](W3221.md): a machine can answer a call after it has been taken over from, if the call came before
+- [W3300](W3300.md) (**limit**): a machine that has been taken over from can still answer a call that was made before that
+- [W3483](W3483.md) (**open**): `tunnel --check` passes a value that strongSwan refuses
 
 ## Replies that are lost
 
@@ -979,7 +984,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2740](S2740.md) (**open**): after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
 - [S2821](S2821.md): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
 - [S2822](S2822.md): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
-- [S3000](S3000.md) (**open**): once a backlog has filled a site's recorders, its calls with tokens stop for good
+- [S3000](S3000.md): once a backlog has filled a site's recorders, its calls with tokens stop for good
 - [S3001](S3001.md) (**open**): a hub's backlog kills the relay that becomes its recorder
 - [S3002](S3002.md) (**open**): waiting keys fill a node's disk, and the manual's remedy does not start it again
 - [S3003](S3003.md) (**open**): short stalls keep a busy site from ever being covered, and each one lengthens the wait
@@ -996,6 +1001,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3093](S3093.md): while a peer is silent, a master that sends tokens has no bound on its keys, which grow for a whole lifetime
 - [S3220](S3220.md) (**open**): after a lost disk, keys are sent again at no more than 40 kB a second
 - [S3221](S3221.md): a new home that loses its disk doubts tokens that its own recorder has
+- [S3480](S3480.md) (**open**): after `move --stopped`, new tokens wait an hour if the site's recorder has only restarted
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1117,7 +1123,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2250](P2250.md): an heir waited for the hung disk that its partner had given way for
 - [P2428](P2428.md) (**open**): far past capacity, refusals take the machine from callers that ignore its hints
 - [P2430](P2430.md) (**open**): at 70% of the peak, a takeover is found late, its heir is busy with chores, and callers do not come
-- [P2431](P2431.md) (**open**): an heir needs about 12 round trips for its first key of a near stock
+- [P2431](P2431.md): an heir needed about 12 round trips for its first key of a near stock
 - [P2432](P2432.md) (**open**): a paused hub's long refusals could not be staged
 - [P2433](P2433.md): clients stayed with the standby, and asked an heir too late
 - [P2434](P2434.md) (**open**): a long audit missed rekeys after a pause, and after two empty disks
