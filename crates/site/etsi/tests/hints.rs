@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keybraid_etsi::hints::{DIAL_PARTNER_WITHIN_MS, IF_PARTNER_SILENT, PASSED_ON};
+use keybraid_etsi::hints::{DIAL_PARTNER_WITHIN_MS, IF_PARTNER_SILENT, PASSED_ON, PAUSE_MS};
 use keybraid_etsi::{Request, Site, StatusCode};
 use keybraid_https::{Response, ServeLimits, Server, response};
 use keybraid_tls::{Authority, Role, api_client, api_server};
@@ -91,6 +91,28 @@ async fn a_conditional_try_that_is_declined_is_no_answer() {
         };
         timeout(GIVE_UP_AFTER, until_the_other_serves).await.expect("it made no conditional try");
     }
+}
+
+/// P2428.
+#[tokio::test]
+async fn a_site_that_has_asked_for_a_pause_is_spared_conditional_tries() {
+    let tries = Arc::new(AtomicUsize::new(0));
+    let counted = tries.clone();
+    let (mut site, _) = site(move |_, is_conditional| {
+        counted.fetch_add(is_conditional.into(), Relaxed);
+        if is_conditional {
+            (Duration::ZERO, reply(412, None))
+        } else {
+            (SLOW, reply(503, Some((PAUSE_MS, 0))))
+        }
+    })
+    .await;
+    site.connect().await.unwrap();
+    for _ in 0..10 {
+        assert_eq!(status(&mut site).await, 503);
+    }
+    // A stall of seconds can let the pause's effect lapse for one call.
+    assert!(tries.load(Relaxed) <= 4, "it made {tries:?} conditional tries");
 }
 
 /// P2433.

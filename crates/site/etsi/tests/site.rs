@@ -145,3 +145,22 @@ async fn a_spare_connection_that_has_closed_is_opened_again_before_it_is_needed(
     }
     tokio::time::timeout(Duration::from_secs(30), until_warm()).await.expect("it stayed closed");
 }
+
+/// P3390.
+#[tokio::test]
+async fn a_second_try_that_is_refused_as_overloaded_changes_no_machine() {
+    let (mut site, calls) = site([(150, Some(503), "overloaded"), (0, Some(503), "overloaded")]).await;
+    site.connect().await.unwrap();
+    for _ in 0..6 {
+        assert_eq!(status(&mut site).await, Some(503));
+    }
+    // On a stalling host the last calls may not have arrived yet.
+    let until_all_have_come = async {
+        while calls[0].load(Ordering::Relaxed) < 6 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), until_all_have_come)
+        .await
+        .expect("it left the first machine");
+}

@@ -53,6 +53,9 @@ final class Site {
 
     private long patience;
     private long patienceEnds = System.nanoTime();
+    /** The site has asked for a pause, so until then it is spared conditional tries. */
+    private long busyUntil = System.nanoTime();
+
     private long nextDoubt = System.nanoTime();
     private long mayLeaveStandbyAt = System.nanoTime();
 
@@ -70,8 +73,10 @@ final class Site {
         long began = System.nanoTime();
         int first;
         long wait;
+        boolean isBusy;
         synchronized (this) {
             first = usual;
+            isBusy = began - busyUntil < 0;
             long least = debt > (SAVED_TRIES - 1) * CALLS_PER_TRY ? PATIENCE_IN_DEBT : ASK_OTHER_AFTER;
             debt = Math.max(0, debt - 1);
             wait = Math.max(least, began - patienceEnds < 0 ? patience : 0);
@@ -82,7 +87,7 @@ final class Site {
         var rules = new Race.Rules(wait, this::suffices, Site::limit, RANK);
         var race = Race.start(answer, () -> spare.ask(attempt), rules);
         ASK_IF_SILENT_AFTER.stream().filter(after -> after < wait).forEach(after -> race.unlessOverWithin(after, () -> {
-            if (spare.hasIdleConnection()) {
+            if (!isBusy && spare.hasIdleConnection()) {
                 race.tryOther(() -> spare.ask(attempt.ifPartnerSilent()));
             }
         }));
@@ -99,7 +104,7 @@ final class Site {
         if (outcome.refusal() != Refusal.OVERLOADED) {
             return outcome.reply() != null && !isUnable(outcome);
         }
-        boolean doubts = System.nanoTime() - nextDoubt >= 0;
+        boolean doubts = !asksForPause(outcome) && System.nanoTime() - nextDoubt >= 0;
         if (doubts) {
             nextDoubt = System.nanoTime() + DOUBT_OVERLOAD_EVERY;
         }
@@ -111,6 +116,9 @@ final class Site {
         long now = System.nanoTime();
         if (!result.isOthers() && result.outcome().reply() != null && now - began >= wait) {
             debt = Math.min(debt + CALLS_PER_TRY, SAVED_TRIES * CALLS_PER_TRY);
+        }
+        if (asksForPause(result.outcome())) {
+            busyUntil = now + SLOWNESS_LASTS;
         }
         long wanted = isOverloaded ? LONGEST_PATIENCE : Math.min(LONGEST_PATIENCE, 4 * (now - began));
         // It is renewed before it lapses, or a site that is always slow would get some calls twice.
@@ -144,7 +152,12 @@ final class Site {
             return Race.NO_LIMIT;
         }
         // "Not found" may mean only that the other machine's reply holds the key.
-        return first.isServed() || FINAL.contains(first.refusal()) ? 0 : SECOND_OPINION_LIMIT;
+        return first.isServed() || FINAL.contains(first.refusal()) || asksForPause(first) ? 0 : SECOND_OPINION_LIMIT;
+    }
+
+    /** That speaks for the whole site. */
+    private static boolean asksForPause(Outcome outcome) {
+        return outcome.reply() != null && outcome.reply().pauseMillis() > 0;
     }
 
     /** The trouble is this machine's own, so its partner may do better. */
