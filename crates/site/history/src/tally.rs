@@ -1,7 +1,8 @@
 //! Counts in memory, for the hour that is under way.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
+use hashbrown::HashMap;
 use keybraid_types::Refusal;
 
 use crate::sheet::*;
@@ -140,7 +141,7 @@ impl Tally {
         let Some(row) = self.row(now, names, describe) else { return };
         let Sheet { totals, refusals, .. } = &mut self.sheet;
         totals[row].1.refused += 1;
-        let all = self.episodes.entry(names.clone()).or_default();
+        let all = self.episodes.entry_ref(names).or_default();
         let earlier = all.iter().position(|it| (it.is_slave, it.reason) == (is_slave, reason));
         let earlier = earlier.map(|at| all.swap_remove(at));
         let goes_on = earlier.as_ref().is_some_and(|it| it.lasts(now));

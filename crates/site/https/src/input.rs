@@ -1,9 +1,11 @@
 //! Reads the bytes of HTTP/1.x messages into a buffer that is wiped, for servers and clients alike.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 
 use keybraid_types::Secret;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, ReadBuf};
 
 /// Enough for a message with one key, so that most need one read.
 const FIRST_BUFFER_BYTES: usize = 384;
@@ -52,8 +54,17 @@ impl<S: AsyncRead + Unpin> Input<S> {
     }
 
     pub async fn more(&mut self) -> Result<(), InputError> {
-        self.make_room(self.filled + 1)?;
-        match self.stream.read(&mut self.buffer.expose_mut()[self.filled..]).await? {
+        let read = poll_fn(|cx| {
+            self.make_room(self.filled + 1)?;
+            let mut room = ReadBuf::new(&mut self.buffer.expose_mut()[self.filled..]);
+            let count = Pin::new(&mut self.stream).poll_read(cx, &mut room)?.map(|()| room.filled().len());
+            // A buffer that waited with an idle connection would have left the cache.
+            if count.is_pending() && self.filled == 0 {
+                self.buffer = Secret::default();
+            }
+            count.map(Ok::<_, InputError>)
+        });
+        match read.await? {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the server closed the connection"))?,
             count => self.filled += count,
         }

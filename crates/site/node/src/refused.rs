@@ -1,10 +1,11 @@
 //! Remembers which pairs are going without key, so that the node's status can name them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use hashbrown::HashMap;
 use keybraid_config::admin_api::{RefusedGroup, RefusedPairs};
 use keybraid_core::{AppName, AuditEntry, AuditEvent, NodeId, Priority, Refusal};
 
@@ -121,6 +122,11 @@ impl Refused {
                     .insert(asker, Entry { cause, refused_at: now, gap, is_served: false, is_across: false });
             }
         });
+    }
+
+    /// For a pair that has just been listed as refused for that.
+    pub fn note_repeated_overload(&self, now: Instant) {
+        self.overload.lock().expect("no holder panics").note(now, true);
     }
 
     /// By a gateway's part in the call, and not by the core.

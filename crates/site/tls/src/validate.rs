@@ -128,6 +128,13 @@ impl Trust {
             && self.check_at(holder, now_unix_s).is_err()
     }
 
+    /// The first second after `now_unix_s` in which a certificate that the holder may depend on begins or has ended.
+    pub fn next_date(&self, holder: &Identity, now_unix_s: i64) -> i64 {
+        let involved = holder.chain.iter().chain(self.certificates());
+        let dates = involved.flat_map(|it| [it.not_before_unix_s, it.not_after_unix_s.saturating_add(1)]);
+        dates.filter(|date| *date > now_unix_s).min().unwrap_or(i64::MAX)
+    }
+
     /// Looks for a path from the first of `shown` by which it may act in `role`. Returns its trusted CA.
     pub(crate) fn validate(
         &self,

@@ -2,29 +2,33 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{AppName, KeyId, Refusal, ShortFingerprint};
-use keybraid_etsi::hints::{IF_PARTNER_SILENT, PAUSE_MS};
+use keybraid_core::KeyId;
+use keybraid_etsi::hints::IF_PARTNER_SILENT;
 use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, extension, response};
 use keybraid_https::{HttpRequest, Response};
 use keybraid_tls::Identity;
 
 use super::adapter::{api_error, retry_name, with_receipt};
-use crate::key_service::{Answer, Ask, Call, KeyService, Rejection, Supply};
+use crate::key_service::{Answer, Application, Ask, Call, CallerState, KeyService, Supply};
 
 const LIMITS: KeyLimits = KeyLimits::NODE;
 
-pub async fn serve(keys: &Arc<KeyService>, caller: &Identity, request: HttpRequest) -> Response {
-    let certificate = ShortFingerprint::of(&caller.fingerprint);
-    match keys.admit(caller, request.turn.waited).await {
-        Ok(caller) => answer(keys, caller, certificate, request).await.unwrap_or_else(response::error_to_own),
+pub async fn serve(
+    keys: &Arc<KeyService>,
+    caller: &Identity,
+    state: &mut CallerState,
+    request: HttpRequest,
+) -> Response {
+    match keys.admit(state, caller, request.turn.waited).await {
+        Ok(caller) => answer(keys, caller, state, request).await.unwrap_or_else(response::error_to_own),
         Err(rejection) => response::error(api_error(rejection)),
     }
 }
 
 async fn answer(
     keys: &Arc<KeyService>,
-    caller: AppName,
-    certificate: Option<ShortFingerprint>,
+    Application { name: caller, certificate }: Application,
+    state: &mut CallerState,
     request: HttpRequest,
 ) -> Result<Response, ApiError> {
     let path = request.path().strip_prefix(IF_PARTNER_SILENT).unwrap_or(request.path());
@@ -40,7 +44,6 @@ async fn answer(
         }
         Action::DecKeys(ids) => Ask::Collect(ids.into_iter().map(KeyId).collect()),
     };
-    let is_for_new_keys = matches!(ask, Ask::NewKeys { .. });
     let call = Call {
         caller: caller.clone(),
         peer: peer.as_str().into(),
@@ -51,14 +54,7 @@ async fn answer(
         shows_marks: true,
         extensions,
     };
-    let (answer, receipt) = match keys.answer(call).await {
-        Err(Rejection::Refused(reason @ Refusal::Overloaded)) if is_for_new_keys => {
-            let mut refusal = response::error(reason);
-            refusal.hint = keys.pause_ms(&caller, &peer).map(|ms| (PAUSE_MS, ms as usize));
-            return Ok(refusal);
-        }
-        outcome => outcome.map_err(api_error)?,
-    };
+    let (answer, receipt) = keys.answer(state, call).await.map_err(api_error)?;
     let (served, gateway, of_keys) = match answer {
         Answer::Supply(supply) => return Ok(response::status(status(supply, caller.to_string(), peer))),
         Answer::Keys(served) => (served, false, Default::default()),

@@ -3,7 +3,7 @@
 //! SKIP names key providers rather than applications, so each application is shown a provider of its
 //! own, whose system ID is its SAE ID.
 
-use keybraid_core::{Secret, ShortFingerprint};
+use keybraid_core::Secret;
 use keybraid_etsi::ApiError;
 use keybraid_etsi::response::error;
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
@@ -15,23 +15,29 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use super::adapter::{api_error, retry_name, with_receipt};
-use crate::key_service::{Answer, Ask, Call, KeyService};
+use crate::key_service::{Answer, Application, Ask, Call, CallerState, KeyService};
 use crate::skip::{Request, entropy_reply, key_reply};
 
-pub async fn serve(keys: &Arc<KeyService>, caller: &Identity, request: HttpRequest) -> Response {
+pub async fn serve(
+    keys: &Arc<KeyService>,
+    caller: &Identity,
+    state: &mut CallerState,
+    request: HttpRequest,
+) -> Response {
     if request.method() != Method::GET {
         return response::allowing("GET", HttpError::new(StatusCode::METHOD_NOT_ALLOWED, "use GET").into());
     }
-    answer(keys, caller, request).await.unwrap_or_else(error)
+    answer(keys, caller, state, request).await.unwrap_or_else(error)
 }
 
 async fn answer(
     keys: &Arc<KeyService>,
     caller: &Identity,
+    state: &mut CallerState,
     request: HttpRequest,
 ) -> Result<Response, ApiError> {
-    let certificate = ShortFingerprint::of(&caller.fingerprint);
-    let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
+    let Application { name: caller, certificate } =
+        keys.admit(state, caller, request.turn.waited).await.map_err(api_error)?;
     let came = Instant::now() - request.turn.waited;
     keys.admit_to_skip(&caller, came.elapsed()).await.map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
@@ -55,7 +61,7 @@ async fn answer(
         extensions: Default::default(),
     };
     let (Answer::Keys(served) | Answer::Crossed(served, _), receipt) =
-        keys.answer(call).await.map_err(api_error)?
+        keys.answer(state, call).await.map_err(api_error)?
     else {
         unreachable!("keys were asked for");
     };

@@ -81,6 +81,10 @@ impl Partner {
         timeout(TAKEOVER_WITHIN, outcome).await.unwrap_or(false)
     }
 
+    pub fn is_standby(&self) -> bool {
+        self.known().own_role == Role::Standby
+    }
+
     /// The header to add to a reply, if any.
     pub fn hint(&self, now: Instant, callers: impl FnOnce() -> usize) -> Option<(&'static str, usize)> {
         let Known { own_role, connected_at, .. } = *self.known();

@@ -72,6 +72,8 @@ enum Outcome {
     PartnerServed,
     /// With the bits that a master asked for.
     Refused((Refusal, u64)),
+    /// The same as `overloaded`, for a pair that is known to be enrolled.
+    Shed(u64),
 }
 
 impl Notes {
@@ -129,6 +131,10 @@ impl Notes {
         });
     }
 
+    pub fn note_shed(&self, names: [AppName; 2], bits: u64) {
+        self.waiting().add(Note { at: unix_ms(), names, is_slave: false, outcome: Outcome::Shed(bits) });
+    }
+
     /// Returns a time that no note so far is after, and no later one before, so that an hour turns only once.
     pub(super) fn count(&self, config: &Loaded, tally: &mut Tally) -> Millis {
         let (Waiting { notes, left_out }, now) = {
@@ -156,6 +162,9 @@ impl Notes {
                     tally.doubt(at, &names, of == Counted::Doubted, describe)
                 }
                 Outcome::PartnerServed => tally.partner_served(&names, is_slave),
+                Outcome::Shed(bits) => {
+                    tally.refused(at, &names, false, (Refusal::Overloaded, bits), describe)
+                }
                 // A caller can make up any number of peers, so only enrolled ones count.
                 Outcome::Refused(reason) => {
                     if names[0] != names[1] && config.directory.find(&names[usize::from(!is_slave)]).is_some()

@@ -18,6 +18,7 @@ const FREE_REFUSALS_PER_S: f32 = 300.0;
 const PASSING_S: f32 = 0.5;
 /// In seconds of pause for each second. It falls at up to 1.
 const FASTEST_RISE: f32 = 5.0;
+const SHORTEST_S: f32 = 0.02;
 /// A caller may stay away half as long again, and service must be back within 2 s.
 const LONGEST_S: f32 = 1.0;
 
@@ -49,6 +50,15 @@ impl Pause {
     /// Only for a call that was shed. One that a slow disk or a far recorder has made late may be served if it asks again.
     pub fn on_refusal(&self) {
         self.refused.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// A [throttle](super::throttle) has found that the overload is not a passing one.
+    pub fn begin(&self) {
+        let mut state = self.state.lock().expect("no holder panics");
+        if state.pause_s < SHORTEST_S {
+            *state = State { reviewed_at: Instant::now(), pause_s: SHORTEST_S };
+            [&self.admitted, &self.refused].iter().for_each(|count| count.store(0, Ordering::Relaxed));
+        }
     }
 
     /// It is 0 unless an overload has lasted.

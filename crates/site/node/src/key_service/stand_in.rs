@@ -96,7 +96,7 @@ impl KeyService {
 
     async fn stand_in(self: Arc<Self>, names: [String; 2], ask: Ask, may_repeat: bool) -> Keys {
         let (config, call) = (self.config.borrow().clone(), call_of(names, ask, may_repeat));
-        match self.decide(&config, call).await {
+        match self.decide(&config, &mut self.new_caller(), call).await {
             Ok((Answer::Keys(served), receipt)) => {
                 receipt.into_iter().for_each(Receipt::read);
                 Ok(served.keys.into_iter().map(|(id, key)| (id.0, key)).collect())

@@ -1,0 +1,176 @@
+//! Applies the rules of [`shedding`] and the [throttles](super::throttle) to a connection's calls, at the least cost for one that is refused.
+//!
+//! A call that repeats its connection's last is judged before it is parsed. A refusal gives out nothing, so it needs none
+//! of the checks that a key does.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use keybraid_core::{NodeId, Priority, Refusal};
+use keybraid_https::{Backlog, Turn};
+use tokio::time::{Instant, sleep_until};
+
+use super::insistence::Insistence;
+use super::throttle::{Claim, Queue};
+use super::{KeyService, shedding};
+use crate::refused::{Asker, Cause};
+
+/// The status lists a pair for far longer than this after a refusal.
+const LIST_EVERY: Duration = Duration::from_secs(1);
+
+/// A connection that has been open this long without a key is its caller's spare one. A call on it at a standby is a
+/// second try, and while the active machine has such a queue, the first is still in that.
+const SPARE_AFTER: Duration = Duration::from_secs(1);
+const SECOND_TRIES_FROM: Duration = Duration::from_millis(35);
+
+/// All that the shedding of a call depends on, beside the queues.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    pub priority: Priority,
+    /// The caller's and its peer's.
+    pub nodes: [NodeId; 2],
+    pub is_slave: bool,
+    pub has_partner: bool,
+    pub work: u32,
+}
+
+/// A call for new keys by a pair that may be asked to pause.
+struct LastCall {
+    digest: u64,
+    terms: Terms,
+    asker: Asker,
+    bits: u64,
+    listed_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Excess {
+    /// Of the request in hand, if it may be refused unread.
+    digest: Option<u64>,
+    /// The request is shed if a greater share is. It is drawn once, however often the request is judged.
+    lot: Option<f32>,
+    /// The request has been refused as `overloaded`, and its pair may be asked to pause.
+    pub may_pause: bool,
+    /// The request has been let through the throttles.
+    has_passed: bool,
+    /// When the connection was opened, until it has been given a key.
+    unused_since: Option<Instant>,
+    last: Option<LastCall>,
+    insistence: Insistence,
+}
+
+impl Excess {
+    pub fn new() -> Self {
+        Self { unused_since: Some(Instant::now()), ..Self::default() }
+    }
+
+    pub fn on_served(&mut self) {
+        self.unused_since = None;
+    }
+
+    fn is_spare(&self) -> bool {
+        self.unused_since.is_some_and(|since| since.elapsed() >= SPARE_AFTER)
+    }
+
+    pub fn forget_call(&mut self) {
+        self.last = None;
+    }
+
+    pub fn remember_call(&mut self, terms: Terms, asker: &Asker, bits: u64) {
+        if let Some(digest) = self.digest
+            && self.last.as_ref().is_none_or(|last| (last.digest, last.terms.nodes) != (digest, terms.nodes))
+        {
+            self.last = Some(LastCall { digest, terms, asker: asker.clone(), bits, listed_at: None });
+        }
+    }
+}
+
+impl KeyService {
+    /// Begins a request, and refuses it if it repeats the last and is to be shed.
+    pub(super) fn sheds_repeat(&self, excess: &mut Excess, digest: Option<u64>, turn: &Turn) -> bool {
+        let now = Instant::now();
+        (excess.digest, excess.lot, excess.may_pause, excess.has_passed) = (digest, None, false, false);
+        excess.insistence.on_request(now - turn.waited);
+        let last = excess.last.as_ref().filter(|last| Some(last.digest) == digest);
+        let Some(terms) = last.map(|last| last.terms) else { return false };
+        if !self.is_shed(excess, terms, turn) {
+            return false;
+        }
+        self.note_shed(excess);
+        let LastCall { asker, bits, listed_at, .. } = excess.last.as_mut().expect("it gave the terms");
+        self.engine.history.note_shed(asker.pair.clone(), *bits);
+        if listed_at.is_none_or(|at| now >= at + LIST_EVERY) {
+            *listed_at = Some(now);
+            let cause = Cause { priority: terms.priority, nodes: terms.nodes, reason: Refusal::Overloaded };
+            self.refused.note_refusal(now.into_std(), asker.clone(), cause);
+        } else {
+            self.refused.note_repeated_overload(now.into_std());
+        }
+        excess.may_pause = true;
+        true
+    }
+
+    /// Holds an insistent caller's refusal, and returns any pause that a refusal should ask for.
+    pub(super) async fn pause_after(&self, excess: &mut Excess) -> Option<u32> {
+        let Excess { may_pause, insistence, last, .. } = excess;
+        if !*may_pause {
+            insistence.end();
+            return None;
+        }
+        let (pause_ms, has_partner) = (self.pause.ms(), last.as_ref().is_none_or(|it| it.terms.has_partner));
+        if let Some(due) =
+            insistence.on_refusal(Instant::now(), Duration::from_millis(pause_ms.into()), has_partner)
+        {
+            Box::pin(sleep_until(due)).await;
+        }
+        Some(pause_ms).filter(|ms| *ms > 0)
+    }
+
+    /// It also tells those who add to this machine's queue. A request that has passed can be asked about again. Only a
+    /// large one has waited since, and may be shed for that.
+    pub(super) fn is_shed(&self, excess: &mut Excess, terms: Terms, turn: &Turn) -> bool {
+        let Terms { priority, nodes: [own, other], is_slave, has_partner, work } = terms;
+        if excess.has_passed && work == 1 {
+            return false;
+        }
+        let Backlog { waited, expected } = turn.backlog;
+        let behind = self.sojourns.queue(waited);
+        if is_slave || has_partner {
+            self.engine.report_backlog(if is_slave { other } else { own }, expected + behind);
+        }
+        if is_slave {
+            return false;
+        }
+        let [at_partner, at_peer] =
+            [own, other].map(|node| self.engine.busy_nodes.backlog_at(node, std::time::Instant::now));
+        let at_peer = if other == own { Duration::ZERO } else { at_peer };
+        let share = shedding::share(turn.waited + behind, at_peer, priority, has_partner);
+        let is_late = share > 0.0 && *excess.lot.get_or_insert_with(rand::random) < share;
+        if !matches!(priority, Priority::Bulk | Priority::Normal)
+            || std::mem::replace(&mut excess.has_passed, true)
+        {
+            return is_late;
+        }
+        let is_second_try =
+            at_partner >= SECOND_TRIES_FROM && excess.is_spare() && self.engine.partner.is_standby();
+        let claim = Claim { is_bulk: priority == Priority::Bulk, insists: excess.insistence.is_on(), work };
+        let queues = [
+            Queue { node: own, wait: (expected + behind).max(at_partner), in_line: expected },
+            Queue { node: other, wait: at_peer, in_line: Duration::ZERO },
+        ];
+        let claim = Some(claim).filter(|_| !is_late && !is_second_try);
+        let verdict = self.throttles.judge(&queues[..if other == own { 1 } else { 2 }], claim);
+        if verdict.is_overload && !verdict.is_admitted {
+            self.pause.begin();
+        }
+        !verdict.is_admitted
+    }
+
+    pub(super) fn note_shed(&self, excess: &Excess) {
+        self.shed.fetch_add(1, Ordering::Relaxed);
+        // A longer pause would keep away only those who heed it.
+        if !excess.insistence.is_on() {
+            self.pause.on_refusal();
+        }
+    }
+}
