@@ -56,6 +56,13 @@ So a running network upgrades only from a finalised 0.4.0. Protocol 6 and store 
 
 The plan was to delete that wait and `spread/hearsay.rs` too. Neither serves only a mixed network. Hearsay lets a machine that missed an edition of 0.2.0 catch up before it serves, which a stopped network needs as much.
 
+## After 0.5.0
+
+Protocol 7 and store format 8 are behind one gate, `AFTER_0_5`. A message that is only a hint needs none, since 0.5.0 skips it.
+
+A running network upgrades only from a finalised 0.5.0. A machine with an older map waits as above, and its probe has a new name, so that 0.5.0 counts as an earlier release there.
+`AFTER_0_4` remains where it covers the time from such a stop until `finalise` has taken its steps, such as enrolling SKIP callers.
+
 ## Evacuation
 
 It is one move of many applications, whose lines remember their home. On seven machines, 5,000 left a dead site in 0.44 s. Coming back took 0.6 s, and the longest rekey meanwhile took 0.35 and 0.45 s.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
 use anyhow::{Result, ensure};
-use keybraid_core::wire::PROTOCOL_VERSION;
+use keybraid_core::wire::{AFTER_0_4, PROTOCOL_VERSION};
 use serde::{Deserialize, Serialize};
 
 static NEWEST: OnceLock<Formats> = OnceLock::new();
@@ -48,7 +48,12 @@ impl Formats {
         self.protocol >= protocol
     }
 
-    /// Whether 0.4.0 has never been finalised. This release cannot keep to such formats, so it runs beside no earlier one.
+    /// Whether 0.5.0 has been finalised. This release cannot keep to earlier formats, so it then runs beside no earlier one.
+    fn can_be_kept(self) -> bool {
+        self.allows(AFTER_0_4)
+    }
+
+    /// Whether 0.4.0 has never been finalised.
     pub fn are_of_0_3_0(self) -> bool {
         self == Self::default()
     }
@@ -85,10 +90,10 @@ impl Formats {
 
     /// A data folder of an earlier format is converted only once the rest of the network is known to be upgraded.
     pub fn oldest_to_serve_from(self) -> i32 {
-        if self.are_of_0_3_0() { Self::OF_THIS_RELEASE.store } else { Self::default().store }
+        if self.can_be_kept() { Self::default().store } else { Self::OF_THIS_RELEASE.store }
     }
 
     fn kept(self) -> Self {
-        if self.are_of_0_3_0() { Self::OF_THIS_RELEASE } else { self }
+        if self.can_be_kept() { self } else { Self::OF_THIS_RELEASE }
     }
 }

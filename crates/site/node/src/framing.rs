@@ -23,8 +23,8 @@ pub const TIPS_PROTOCOL: &[u8] = b"keybraid-tips/1";
 pub const PING_PROTOCOL: &[u8] = b"keybraid-ping/1";
 /// Likewise, to take a partner's pulse.
 pub const PULSE_PROTOCOL: &[u8] = b"keybraid-pulse/1";
-/// A TLS application protocol that release 0.4.0 lacks. Nothing follows the handshake.
-pub const UPGRADED_PROTOCOL: &[u8] = b"keybraid-upgraded/1";
+/// A TLS application protocol that release 0.5.0 lacks. Nothing follows the handshake.
+pub const UPGRADED_PROTOCOL: &[u8] = b"keybraid-upgraded/2";
 
 const MAGIC: [u8; 4] = *b"KBRD";
 

@@ -1,4 +1,4 @@
-//! This release runs beside none before a finalised 0.4.0, and an older data folder cannot go back once it has served.
+//! This release runs beside none before a finalised 0.5.0, and an older data folder cannot go back once it has served.
 //! So a machine with one writes nothing until `admin finalise`, or until its partner and most machines say that they are
 //! upgraded and have met none that is not. Silence says nothing, since a stopped machine may have either release.
 
@@ -65,7 +65,7 @@ async fn wait(config: Arc<Loaded>, ports: &Ports) -> Result<bool> {
         }
         if let Verdict::HeldBy(other) = verdict {
             tracing::warn!(
-                "{:?} runs an earlier release, or has met one. Upgrade to 0.4.0 and finalise that first, or else stop \
+                "{:?} runs an earlier release, or has met one. Upgrade to 0.5.0 and finalise that first, or else stop \
                  and upgrade every machine",
                 config.machine_name(other)
             );

@@ -1,4 +1,4 @@
-//! What releases 0.4.0 and 0.5.0 left, whose networks are upgraded while they run, and can go back.
+//! What releases 0.4.0 and 0.5.0 left, whose maps name their formats. A network of 0.5.0 is upgraded while it runs.
 
 use keybraid_cluster::Deployment;
 use keybraid_config::admin_api::RELEASE_PATH;

@@ -1,4 +1,4 @@
-//! A machine that finds one of a release before a finalised 0.4.0 writes nothing until `admin finalise`.
+//! A machine that finds one of a release before a finalised 0.5.0 writes nothing until `admin finalise`.
 
 use keybraid_core::Refusal;
 
@@ -14,6 +14,7 @@ fn contents(released: &Released) -> Vec<(PathBuf, Vec<u8>)> {
 async fn machines_that_start_among_an_older_releases_write_nothing_until_it_is_finalised() {
     start_among_older_machines(Released::signed("format-5", "127.0.45.1").await).await;
     start_among_older_machines(Released::signed("format-6", "127.0.46.1").await).await;
+    start_among_older_machines(Released::of_0_4_0().await).await;
 }
 
 async fn start_among_older_machines(released: Released) {

@@ -92,7 +92,7 @@ pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> 
 
 #[derive(PartialEq, Eq)]
 pub enum Found {
-    /// It runs a release after 0.4.0.
+    /// It runs a release after 0.5.0.
     Upgraded,
     /// It takes a connection, but will not say so.
     Unwilling,
