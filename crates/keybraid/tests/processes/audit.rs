@@ -1,5 +1,7 @@
 //! An audit that stands up: signed exports, refused callers, gaps, and logs for a collector.
 
+mod lost_disks;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;

@@ -138,7 +138,9 @@ impl Loaded {
                 || moves.refuges.of(name).is_some_and(|it| it.node == id)
         };
         // Release 0.3.0's commands refuse a map that lists witnesses.
-        let lists = |text: &str| (is_signed && map.formats.are_of_0_3_0()).then(|| witness_lists(text, &ids));
+        let lists = |text: &str| {
+            (is_signed && map.formats.are_of_0_3_0()).then(|| witness_lists(text.as_bytes(), &ids))
+        };
         let read_past = |text: &mut dyn BufRead| match map.formats.are_of_0_3_0() {
             true => io::read_to_string(text)
                 .map(|all| (Past::read(all.as_bytes(), may_be_denied), lists(&all)))
@@ -467,6 +469,21 @@ impl Loaded {
     /// The file's text, if what is on disk has this digest.
     pub fn shared_file(&self, file: SharedFile, digest: &str) -> Option<String> {
         self.folder.text(self.path_of(file)).ok().filter(|text| sha256_hex(text) == digest)
+    }
+
+    /// The other nodes that this one is or has been a witness of, or may be since their settings are not signed. It reads
+    /// the disk.
+    pub fn ever_witnessed(&self) -> Vec<NodeId> {
+        let records = self.folder.reader(self.path_of(SharedFile::Records), 0);
+        let records = io::BufReader::new(records.unwrap_or_else(|_| Box::new(io::empty())));
+        let mut all = witness_lists(records, &self.ids);
+        all.retain(|_, lists| lists.is_empty() || lists.iter().flatten().any(|it| *it == self.core.id));
+        all.into_keys().filter(|node| *node != self.core.id).collect()
+    }
+
+    /// This node's present and former witnesses.
+    pub fn witnesses_so_far(&self) -> BTreeSet<NodeId> {
+        self.machines.former_witnesses.iter().flatten().chain(&self.core.witnesses).copied().collect()
     }
 
     pub(super) fn has_file(&self, file: SharedFile, digest: &str) -> bool {

@@ -117,16 +117,23 @@ fn for_each_member<J: JsonReader>(
 
 /// Each node's present and former witnesses, by its signed settings. A node has no list if those cannot be read.
 pub(super) fn witness_lists(
-    records: &str,
+    records: impl Read,
     ids: &HashMap<String, NodeId>,
 ) -> BTreeMap<NodeId, Vec<Vec<NodeId>>> {
-    let files: HashMap<String, String> = serde_json::from_str(records).unwrap_or_default();
-    let lists_of = |name: &String| {
-        let settings = NodeSettings::parse(files.get(&format!("nodes/{name}/node.toml"))?).ok()?;
-        let lists = settings.former_witnesses.iter().chain([&settings.witnesses]);
-        Some(lists.map(|list| list.iter().filter_map(|it| ids.get(it).copied()).collect()).collect())
-    };
-    ids.iter().map(|(name, id)| (*id, lists_of(name).unwrap_or_default())).collect()
+    let mut all = BTreeMap::from_iter(ids.values().map(|id| (*id, Vec::new())));
+    let _ = for_each_member(&mut streamed(records), |files, path| {
+        let name = path.strip_prefix("nodes/").and_then(|rest| rest.strip_suffix("/node.toml"));
+        let Some(id) = name.and_then(|name| ids.get(name)) else { return Ok(files.skip_value()?) };
+        if let Ok(settings) = NodeSettings::parse(&files.next_string()?) {
+            let lists = settings.former_witnesses.iter().chain([&settings.witnesses]);
+            all.insert(
+                *id,
+                lists.map(|list| list.iter().filter_map(|it| ids.get(it).copied()).collect()).collect(),
+            );
+        }
+        Ok(())
+    });
+    all
 }
 
 #[cfg(test)]

@@ -15,7 +15,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 pub const CATCH_UP_PROTOCOL: &[u8] = b"keybraid-catch-up/3";
 /// Likewise, to read the audit trail of its node's other machine.
 pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
-/// Likewise, to copy its history.
+/// Likewise, to get back the audit entries that the dialler may have lost, as a node or as its recorder.
+pub const RECOPY_PROTOCOL: &[u8] = b"keybraid-recopy/1";
+/// Likewise, to copy its partner's history.
 pub const HISTORY_PROTOCOL: &[u8] = b"keybraid-history/1";
 /// Likewise, to have a witness keep where the dialler's audit trail ends.
 pub const TIPS_PROTOCOL: &[u8] = b"keybraid-tips/1";

@@ -33,6 +33,7 @@ mod pod;
 mod ports;
 mod pulse;
 mod reconfigure;
+mod recopy;
 mod refill;
 mod refused;
 mod relay;

@@ -119,7 +119,7 @@ pub async fn accept_peers(
     handshakes: usize,
     greeter: Greeter,
     events: PeerEvents,
-    others: [Callers; 5],
+    others: [Callers; 6],
     audit: AuditReader,
     meter: Meter,
 ) {
@@ -132,7 +132,7 @@ pub async fn accept_peers(
 struct Reception {
     greeter: Greeter,
     events: PeerEvents,
-    others: [Callers; 5],
+    others: [Callers; 6],
     audit: AuditReader,
     meter: Meter,
     log: Arc<Throttle>,

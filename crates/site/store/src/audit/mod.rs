@@ -9,6 +9,7 @@ mod event;
 mod later;
 pub(crate) mod loss;
 mod reader;
+mod recopy;
 mod refusals;
 pub(crate) mod rows;
 mod search;

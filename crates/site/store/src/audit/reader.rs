@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use keybraid_core::AuditEntry;
+use keybraid_core::{AuditEntry, AuditEvent};
 use serde::{Deserialize, Serialize};
 
 use super::rows::Piece;
@@ -106,13 +106,20 @@ impl AuditReader {
     /// Every entry about a key in this time, from entry number `from`, and where the next page starts.
     /// It leaves out what it keeps as a recorder, and what is damaged, so that no copy gives that a good hash.
     pub fn keys(&self, time_ms: Range<u64>, from: u64) -> Result<(Vec<AuditEntry>, Option<u64>), StoreError> {
+        self.keys_where(time_ms, from, |event| event.original().is_none())
+    }
+
+    pub(super) fn keys_where(
+        &self,
+        time_ms: Range<u64>,
+        from: u64,
+        is_wanted: impl Fn(AuditEvent) -> bool,
+    ) -> Result<(Vec<AuditEntry>, Option<u64>), StoreError> {
         let (since_ms, until_ms, mut keys) = (Some(time_ms.start), Some(time_ms.end), Vec::new());
         let next = self.scan(&AuditQuery { since_ms, until_ms, from, ..AuditQuery::default() }, |found| {
             let Found::Block(block, _) = found else { return keys.len() };
             keys.extend(block.entries.into_iter().filter_map(|entry| match entry {
-                Entry::Key(key) if time_ms.contains(&key.unix_ms) && key.event.original().is_none() => {
-                    Some(key)
-                }
+                Entry::Key(key) if time_ms.contains(&key.unix_ms) && is_wanted(key.event) => Some(key),
                 _ => None,
             }));
             keys.len()
@@ -132,9 +139,8 @@ impl AuditReader {
         keys.retain(|key| key.unix_ms < i64::MAX as u64);
         keys.sort_by_key(name);
         let mut lacking: HashSet<_> = keys.iter().map(name).collect();
-        // Entries that were merged before lie beside much later ones, and all between need not be read.
-        for run in keys.chunk_by(|earlier, later| later.unix_ms - earlier.unix_ms < RUN_GAP_MS) {
-            let (time_ms, mut next) = (run[0].unix_ms..run[run.len() - 1].unix_ms.saturating_add(1), Some(0));
+        for time_ms in runs(&keys, |key| key.unix_ms) {
+            let mut next = Some(0);
             while let Some(from) = next {
                 let held;
                 (held, next) = self.keys(time_ms.clone(), from)?;
@@ -142,11 +148,15 @@ impl AuditReader {
             }
         }
         keys.retain(|key| lacking.remove(&name(key)));
+        self.add_out_of_order(&keys).map(|()| keys.len())
+    }
+
+    pub(super) fn add_out_of_order(&self, keys: &[AuditEntry]) -> Result<(), StoreError> {
         if !keys.is_empty() {
             self.0.fold()?.database.expect_copies(keys.len() as u64)?;
             self.0.commit(&[], keys.iter().map(Into::into).collect())?;
         }
-        Ok(keys.len())
+        Ok(())
     }
 
     /// The page has yet to be [attested](ExportPage::attest).
@@ -235,4 +245,11 @@ impl AuditReader {
         });
         Ok(Some(next.map_err(StoreError::sqlite(&database.path))?).filter(|next| *next < rows.head.end))
     }
+}
+
+/// The times that these span, without the long gaps. Entries that were merged lie beside much later ones, and all between
+/// need not be read.
+pub(super) fn runs<T>(sorted: &[T], unix_ms: fn(&T) -> u64) -> impl Iterator<Item = Range<u64>> {
+    let runs = sorted.chunk_by(move |earlier, later| unix_ms(later) - unix_ms(earlier) < RUN_GAP_MS);
+    runs.map(move |run| unix_ms(&run[0])..unix_ms(&run[run.len() - 1]).saturating_add(1))
 }

@@ -1,0 +1,101 @@
+//! L2311. The entries that say who got a key outlive any number of disks that are lost one at a time.
+
+use super::*;
+
+const MACHINES: [&str; 4] = ["west", "north", "south", "east"];
+
+/// Each machine once for each entry that it has of that event, as an original or as a copy.
+fn holders(fleet: &Fleet, key: &Key, event: &str) -> Vec<&'static str> {
+    let held = |machine: &'static str| {
+        let export = audit(&format!("export --node {machine} --dir {}", fleet.dir.display())).stdout;
+        let entries =
+            lines(&export).into_iter().flat_map(|it| it["entries"].as_array().cloned().unwrap_or_default());
+        let texts = entries.map(|entry| entry.to_string());
+        let count =
+            texts.filter(|it| it.contains(&key.id.to_string()) && it.contains(&format!("\"{event}"))).count();
+        vec![machine; count]
+    };
+    MACHINES.into_iter().flat_map(held).collect()
+}
+
+/// Returns the other machine that has it.
+async fn is_on_two_disks(fleet: &Fleet, key: &Key, event: &str, home: &str) -> &'static str {
+    eventually(async || {
+        let holders = holders(fleet, key, event);
+        let other = holders.iter().copied().find(|it| *it != home).filter(|_| holders.contains(&home));
+        other.ok_or(format!("only {holders:?} have it as {event}"))
+    })
+    .await
+}
+
+async fn rekey(fleet: &Fleet) -> Key {
+    let mut pair = Pair::enrolled(&fleet.dir, "alice", "bob");
+    let (key, _) = pair.issue().await;
+    pair.collect(&key).await;
+    key
+}
+
+/// With no `copy`, the disk is empty.
+async fn lose_disk(fleet: &mut Fleet, machine: &str, copy: Option<&Path>) {
+    fleet.kill(&[machine]);
+    let data = fleet.folder(machine).join("data");
+    fs::remove_dir_all(&data).unwrap();
+    copy.inspect(|copy| copy_folder(copy, &data));
+    fleet.revive_and_wait(&[machine]).await;
+}
+
+#[tokio::test]
+async fn an_entry_gets_its_second_disk_again_whichever_is_lost() {
+    let mut fleet = Fleet::start(SMALL).await;
+    let key = rekey(&fleet).await;
+    for (event, home) in [("issued", "west"), ("delivered", "east")] {
+        let mut other = is_on_two_disks(&fleet, &key, event, home).await;
+        for is_home in [false, true, false] {
+            lose_disk(&mut fleet, if is_home { home } else { other }, None).await;
+            other = is_on_two_disks(&fleet, &key, event, home).await;
+            is_on_two_disks(&fleet, &key, "delivered", "east").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn and_so_it_does_after_a_disk_from_just_before_it() {
+    let mut fleet = Fleet::start(SMALL).await;
+    rekey(&fleet).await;
+    let copies = MACHINES.map(|machine| {
+        let copy = fleet.folder(&format!("{machine}-copy"));
+        fleet.processes[machine].signal(Signal::STOP);
+        copy_folder(&fleet.folder(machine).join("data"), &copy);
+        fleet.processes[machine].signal(Signal::CONT);
+        (machine, copy)
+    });
+    let key = rekey(&fleet).await;
+    let recorder = is_on_two_disks(&fleet, &key, "issued", "west").await;
+    for (machine, copy) in copies.iter().filter(|(machine, _)| ["west", recorder].contains(machine)) {
+        lose_disk(&mut fleet, machine, Some(copy)).await;
+        is_on_two_disks(&fleet, &key, "issued", "west").await;
+    }
+}
+
+/// A witness that never had an entry does not take it, and a plain restart doubles none.
+#[tokio::test]
+async fn no_disk_takes_an_entry_that_two_others_have() {
+    let mut fleet = Fleet::start(SMALL).await;
+    let key = rekey(&fleet).await;
+    let recorder = is_on_two_disks(&fleet, &key, "issued", "west").await;
+    let before = holders(&fleet, &key, "issued");
+    let bystander = MACHINES.into_iter().find(|it| !before.contains(it)).unwrap();
+    lose_disk(&mut fleet, bystander, None).await;
+    fleet.kill(&[recorder]);
+    fleet.revive_and_wait(&[recorder]).await;
+    let restarted_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    for machine in [bystander, recorder] {
+        let has_compared = async || {
+            let noted = fs::read(fleet.folder(machine).join("data/trail-copies.json")).unwrap_or_default();
+            let noted: Value = serde_json::from_slice(&noted).unwrap_or_default();
+            noted["periods"] == json!([]) && noted["whole_until_ms"].as_u64() > Some(restarted_ms)
+        };
+        until("it has compared its trail", has_compared).await;
+    }
+    assert_eq!(holders(&fleet, &key, "issued"), before);
+}
