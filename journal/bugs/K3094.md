@@ -21,6 +21,6 @@ No revoked key was served late: each claim is checked against the revocations in
 
 **Cost.** The keys that are due are listed in memory, at about 70 bytes each by their types. A call that names a key just past its lifetime waits for that to end, where it used to be served for up to a second.
 
-**Not covered.** A master's own backlog between sites, which is [K3220](K3220.md).
+A master's own backlog between sites needed a new message: [K3220](K3220.md).
 
 **Tests.** `no_key_outlives_its_lifetime_behind_a_revoked_backlog` and the next, in `crates/lab/sim/tests/scripted/backlogs/bystanders.rs`.

@@ -44,7 +44,6 @@ These are the tests in `backlogs/bystanders.rs` with a larger `BACKLOG_BATCHES`,
 
 ## What is left
 
-- A destination serves the last keys of an expired backlog until it is told of them ([K3220](../bugs/K3220.md)).
 - Many sources may name strays to one home at once. Each has one part in flight, so a hundred of them queue 400 kB on its line.
 - When a slave moves a second time, its last home deletes all of its strays in one turn.
 - A recovery node asks for the fates of 4,096 inherited keys at a time, once a second. That is 70 kB.

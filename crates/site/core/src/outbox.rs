@@ -86,7 +86,10 @@ fn awaits(message: &Message) -> Awaits {
             | LedgerMessage::Whose(_)
             | LedgerMessage::Skipped(_)
             | LedgerMessage::Laxer(_)
+            | LedgerMessage::Forgotten(_)
             | LedgerMessage::Recount => Nothing,
+            // They only make a call wait, and hold for one session.
+            LedgerMessage::Expiring(_) | LedgerMessage::AskExpired(_) | LedgerMessage::Expired(_) => Nothing,
         },
         // The key's shipment has waited for its marks.
         Message::Restoring(RestoringMessage::Restore(..) | RestoringMessage::Wanted(..)) => Nothing,

@@ -7,6 +7,7 @@ mod carried;
 mod closes;
 mod dropped;
 mod evidence;
+mod forgotten;
 mod lifetimes;
 mod moved;
 mod quota;

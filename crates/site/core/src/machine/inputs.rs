@@ -118,9 +118,9 @@ impl Machine {
             (RecorderMessage::Recorded { .. }, _) => {}
             (RecorderMessage::Seal { .. }, _) if replaced.is_copy => {}
             // A copy of a node's sole machine must not hold up its original.
-            (RecorderMessage::Seal { question, since }, _) => {
+            (RecorderMessage::Seal { question, since, disk_at }, _) => {
                 match port.is_paired(from.machine.node) || peer_table.admits(port, from) {
-                    true => recordings.on_seal(port, from, question, since),
+                    true => recordings.on_seal(port, from, question, [since, disk_at]),
                     false => peer_table.defer(port.time(), from, bytes),
                 }
             }

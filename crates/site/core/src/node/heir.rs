@@ -1,6 +1,7 @@
 //! What a machine gives its node as another's recovery node, or as a home that has one.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::Node;
 use crate::hybrid::Mixer;
@@ -14,6 +15,11 @@ use crate::{AlarmKind, AlarmSubject, NodeId, Now, Recovery};
 impl Node {
     pub(crate) fn run(&self) -> RunId {
         self.run
+    }
+
+    /// An earlier run may have delivered keys with these serials, from a later disk than this one.
+    pub(crate) fn on_delivered_unseen(&mut self, serials: Range<u64>) {
+        self.stocks.common.ledger.accounts.on_delivered_unseen(&mut self.env, serials);
     }
 
     pub(super) fn review_recoveries(&mut self) {

@@ -11,6 +11,9 @@ impl Stocks {
     pub(super) fn do_chores(&mut self, env: &mut Env) {
         self.common.ledger.commit_in_parts(env);
         self.common.ledger.scan(env);
+        for stock in self.common.ledger.take_stocks_with_word_of_expiry() {
+            self.table.activate(env, stock);
+        }
         if !self.has_chores(env) {
             return;
         }

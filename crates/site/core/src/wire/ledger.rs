@@ -44,6 +44,15 @@ pub enum LedgerMessage {
     /// The source has lost these keys, so it cannot yet check whose they are. But their deeds say that each has a token
     /// and may take one path. A false one can only add a mark.
     Laxer(Vec<KeyId>),
+    /// A backlog has expired, and keys up to this one may be among those that the source has yet to finish. The default
+    /// withdraws that.
+    Expiring(KeyId),
+    /// Calls wait to hear whether these have expired.
+    AskExpired(Vec<KeyId>),
+    /// Answers that for each.
+    Expired(Vec<(KeyId, bool)>),
+    /// The destination may have delivered keys with these serials from a disk that it has lost.
+    Forgotten(Vec<Range<u64>>),
 }
 
 /// Of the digests of the sender's unfinished keys in a range.

@@ -4,8 +4,7 @@
 
 use std::sync::Arc;
 
-use keybraid_bugs::open_bug;
-use keybraid_core::wire::{ForwardingMessage, Message};
+use keybraid_core::wire::{ForwardingMessage, LedgerMessage, Message};
 use keybraid_core::{Denied, MILLISECOND, Micros, NodeId, Revocations, SECOND, Served};
 use keybraid_model::{Conditions, Place};
 use keybraid_sim::mover::Mover;
@@ -179,27 +178,65 @@ fn no_key_outlives_its_lifetime_behind_a_revoked_backlog() {
     }
 }
 
-/// Lets a backlog expire at once, and returns whether its slave can have the last keys two seconds later.
-fn is_served_late(pair: &Pair) -> bool {
-    let mut backlog = Backlog::of(pair, false, |net| set_lifetime(net, &EVERY_NODE, 30));
+/// Lets a backlog expire at once, and returns two seconds later.
+fn just_expired(pair: &Pair, prepare: impl FnOnce(&mut Net)) -> Backlog {
+    let mut backlog = Backlog::of(pair, false, |net| {
+        set_lifetime(net, &EVERY_NODE, 30);
+        prepare(net);
+    });
     backlog.net.restart(&[A], DiskFate::Kept);
     let ends_at = backlog.net.now() + 30 * SECOND;
     backlog.net.wait(15 * SECOND);
     backlog.slow_lines(0.0);
     backlog.net.wait(ends_at + 2 * SECOND - backlog.net.now());
+    backlog
+}
+
+/// Whether its slave can then have the last keys.
+fn is_served_late(pair: &Pair, prepare: impl FnOnce(&mut Net)) -> bool {
+    let mut backlog = just_expired(pair, prepare);
     last_served(&mut backlog.net, pair, &backlog.samples[1]).is_some()
 }
 
 /// K3094.
 #[test]
 fn nor_do_the_last_keys_of_a_backlog_within_a_site() {
-    assert!(!is_served_late(&Pair::new(0, A, A)));
+    assert!(!is_served_late(&Pair::new(0, A, A), |_| {}));
+}
+
+/// K3220.
+#[test]
+fn nor_do_those_of_a_backlog_between_sites() {
+    assert!(!is_served_late(&Pair::a_to_b(), |_| {}));
 }
 
 #[test]
-fn nor_would_those_of_a_backlog_between_sites() {
-    let is_late = is_served_late(&Pair::a_to_b());
-    open_bug("K3220", "served late", || assert!(!is_late, "its last keys were served late"));
+fn nor_do_those_that_a_recovery_node_could_offer() {
+    assert!(!is_served_late(&Pair::a_to_b(), |net| {
+        let mut mover = Mover::default();
+        mover.give_refuge(&"master-0".into(), A, Some(R4));
+        mover.tell_all(net.world());
+    }));
+}
+
+#[test]
+fn the_rest_of_an_expired_backlog_is_served_once_it_has_been_given_longer() {
+    for has_source_failed in [false, true] {
+        let pair = Pair::a_to_b();
+        let Backlog { mut net, samples, .. } = just_expired(&pair, |_| {});
+        set_lifetime(&mut net, &[A], 60);
+        net.sent.clear();
+        if has_source_failed {
+            net.kill(A, DiskFate::Kept);
+            assert!(net.collect(&pair, &samples[1]).is_err(), "its destination had not been warned");
+            net.collect_within(1500 * MILLISECOND, &pair, &samples[1]);
+        } else {
+            net.collect(&pair, &samples[1]).unwrap();
+            let is_question = |it: &Message| matches!(it, Message::Ledger(LedgerMessage::AskExpired(_)));
+            let mut messages = net.sent.iter().flat_map(|sent| sent.packet.messages());
+            assert!(messages.any(is_question), "its destination had not been warned");
+        }
+    }
 }
 
 /// A restart gives the keys one age.

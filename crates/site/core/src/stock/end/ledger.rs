@@ -16,6 +16,10 @@ impl End {
                 // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
                 if let Some(source) = source {
                     source.ready.on_destinations_end(env, &mut common.ledger, end);
+                } else {
+                    let account = common.ledger.account(shared.id);
+                    account.add_forgotten(account.end()..end);
+                    LedgerSync::send_forgotten(&mut common.ledger, shared);
                 }
             }
             (Newer(listing), _) => self.ledger_sync.on_newer(env, &mut common.ledger, shared, &listing),
@@ -59,8 +63,13 @@ impl End {
                 }
             }
             (Laxer(ids), None) => ids.into_iter().for_each(|id| common.ledger.on_laxer(env, (shared.id, id))),
+            (Expiring(up_to), None) => common.ledger.on_expiring(shared.id, up_to),
+            (AskExpired(ids), Some(_)) => shared.send(common.ledger.on_asked_if_expired(env, shared.id, ids)),
+            (Expired(answers), None) => common.ledger.on_expired(env, shared.id, answers),
+            (Forgotten(ranges), Some(_)) => common.ledger.accounts.on_forgotten(env, shared.id, ranges),
             // These are for the other end.
-            (Dropped(_), None) | (Laxer(_), Some(_)) => {}
+            (Dropped(_) | AskExpired(_) | Forgotten(_), None)
+            | (Laxer(_) | Expiring(_) | Expired(_), Some(_)) => {}
         }
     }
 }

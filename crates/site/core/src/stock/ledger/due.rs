@@ -17,6 +17,8 @@ use crate::{AppName, KeyId, MILLISECOND, Micros, SECOND};
 pub(super) const SEEN_PER_STEP: usize = 1024;
 /// A destination leaves a revoked key that still waits to its source for this long, so that one trail has its whole story.
 const SOURCES_TURN: Micros = SECOND;
+/// More keys than this that are due at once are a backlog, of which destinations are [warned](super::expiring).
+const LEAST_BACKLOG: usize = 128;
 /// A call that waits for a key to end looks again after this long.
 const LOOK_AGAIN: Micros = 20 * MILLISECOND;
 
@@ -50,6 +52,10 @@ pub(super) struct Due {
     named: BTreeSet<Place>,
     /// The [`oldest`](Scan::oldest) of each scan that is over, until the keys that it found have ended.
     oldest: BTreeMap<StockId, Micros>,
+    /// The stocks whose destinations are warned of a backlog.
+    warned: BTreeSet<StockId>,
+    /// Those that have something to say about one.
+    pub has_word: BTreeSet<StockId>,
     pub revoked_at: Micros,
     /// When each stock's other end last said that it had finished keys.
     pub heard_at: BTreeMap<StockId, Micros>,
@@ -89,8 +95,18 @@ impl Due {
 }
 
 impl Ledger {
+    pub fn take_stocks_with_word_of_expiry(&mut self) -> BTreeSet<StockId> {
+        std::mem::take(&mut self.sweeps.due.has_word)
+    }
+
     pub(super) fn begin_scans(&mut self, env: &mut Env) {
         let due = &mut self.sweeps.due;
+        for stock in due.warned.clone() {
+            if self.accounts.account(stock).expiring.review(env.now, due.has_keys_of(stock)) {
+                due.warned.remove(&stock);
+                due.has_word.insert(stock);
+            }
+        }
         for (&stock, account) in self.accounts.iter_mut() {
             if env.now >= account.first_expiry && account.holds_keys() && !account.is_being_scanned {
                 (account.first_expiry, account.is_being_scanned) = (Micros::MAX, true);
@@ -129,7 +145,7 @@ impl Ledger {
     fn scan_account(&mut self, env: &Env, mut scan: Scan, most: usize) -> usize {
         let (stock, begun_at) = (scan.stock, self.sweeps.due.begun_at);
         let (mut found, mut newly_revoked, mut first_expiry, mut seen) = (vec![], vec![], Micros::MAX, 0);
-        let may_be_behind = self.accounts.may_be_behind(env, stock);
+        let (may_be_behind, mut last_expired) = (self.accounts.may_be_behind(env, stock), None);
         self.accounts.account(stock);
         let mut rest = self.accounts[&stock].entries.range((scan.after, Unbounded));
         for (&untagged, held) in rest.by_ref().take(most) {
@@ -139,6 +155,7 @@ impl Ledger {
             newly_revoked.extend((is_sources && held.sources_turn_ends.is_none()).then_some(untagged));
             if begun_at >= ends_at {
                 let issued = held.stored.issued.as_ref().filter(|_| !is_revoked);
+                last_expired = if is_revoked { last_expired } else { Some(untagged) };
                 found.push((untagged, issued.map(|it| it.master.clone())));
             } else {
                 first_expiry = first_expiry.min(ends_at);
@@ -157,6 +174,14 @@ impl Ledger {
             if due.keys.insert((stock, untagged), begun_at).is_none() {
                 due.queues.entry((stock, master)).or_default().push_back(untagged);
             }
+        }
+        if let Some(last) = last_expired
+            && due.keys.len() > LEAST_BACKLOG
+            && stock.peer_of(env.me()) == Some(stock.destination)
+        {
+            account.expiring.on_found(env.now, last);
+            due.warned.insert(stock);
+            due.has_word.insert(stock);
         }
         (account.first_expiry, account.is_being_scanned) = (account.first_expiry.min(first_expiry), has_more);
         match has_more {
@@ -215,10 +240,29 @@ impl Ledger {
         }
     }
 
-    /// Whether a call must wait for this key to end, since its lifetime is over. The key then goes before all others.
+    /// Whether a call must wait for this key to end, since its lifetime is over or may be. The key then goes before all others.
     ///
     /// Nobody is told sooner that it is gone: its source may have promised it longer, and so may this machine's successor.
     pub fn hurry_if_expired(&mut self, env: &mut Env, place @ (stock, untagged): Place) -> bool {
+        if self.hurry_own_expiry(env, place) {
+            return !self.may_be_on_offer_elsewhere(env, place);
+        }
+        let Some(account) = self.accounts.find_account_mut(stock).filter(|_| stock.source != env.me()) else {
+            return false;
+        };
+        let must_wait = account.expiring.holds_up(env, untagged);
+        if account.expiring.has_questions() {
+            self.sweeps.due.has_word.insert(stock);
+            env.wake_at(env.now + 1);
+        }
+        if must_wait {
+            env.wake_at(env.now + LOOK_AGAIN);
+        }
+        must_wait
+    }
+
+    /// Returns whether the key's lifetime is over by this node's own count.
+    pub(super) fn hurry_own_expiry(&mut self, env: &mut Env, place @ (stock, untagged): Place) -> bool {
         let has_expired = |held: &HeldKey| {
             held.stored.key.is_some() && !held.is_pad && env.now >= self.accounts[&stock].terms.expiry(held)
         };
@@ -231,7 +275,7 @@ impl Ledger {
             self.begin_scans(env);
         }
         env.wake_at(env.now + LOOK_AGAIN);
-        !self.may_be_on_offer_elsewhere(env, place)
+        true
     }
 }
 

@@ -9,6 +9,7 @@
 //! A key for a foreign slave is promised only for a minute after its last try. One whose reading a crash may have taken gets just that.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,7 @@ struct Stored {
     is_from_old_disk: bool,
     /// The longest lifetime of any key.
     longest_s: u64,
+    forgotten: Vec<Range<u64>>,
 }
 
 /// The longest lifetime of any key of the stock whose terms are stored so.
@@ -81,6 +83,8 @@ pub(super) struct Terms {
     lower_counts: BTreeMap<AppName, u32>,
     /// A run found its disk to be old, and the ledgers have not been compared since.
     pub is_from_old_disk: bool,
+    /// The serials of keys whose delivery the destination may have [forgotten](super::forgotten).
+    pub forgotten: Vec<Range<u64>>,
     /// It is written with the stock's first key.
     stored: Option<Stored>,
 }
@@ -142,6 +146,7 @@ impl Terms {
             upgrade: self.upgrade.clone(),
             is_from_old_disk: self.is_from_old_disk,
             longest_s: self.longest_since(0),
+            forgotten: self.forgotten.clone(),
         };
         if self.stored.as_ref() != Some(&stored) && !stock.is_for_guests() {
             // The setting may be lower again at the next start.
@@ -186,6 +191,7 @@ impl Ledger {
             sources_s,
             upgrade,
             is_from_old_disk: stored.is_from_old_disk,
+            forgotten: stored.forgotten.clone(),
             stored: Some(stored),
             ..Terms::default()
         };
@@ -254,6 +260,9 @@ impl Ledger {
             account.terms.rolled_back_at = account.holds_keys().then_some(env.now);
             if account.holds_keys() && !account.is_caught_up && stock.peer_of(env.me()).is_some() {
                 account.terms.is_from_old_disk = true;
+                if stock.destination == env.me() {
+                    account.add_forgotten(0..account.end());
+                }
                 account.terms.store(env, *stock);
             }
         }

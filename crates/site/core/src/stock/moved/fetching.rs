@@ -110,7 +110,9 @@ impl Common {
             (Presence::Held, Some(held))
                 if ledger.accounts.time_left(env, untagged) > Some(Fates::OFFER_NEEDS) =>
             {
-                copy_of(&held.stored)
+                let copy = copy_of(&held.stored);
+                ledger.on_offered(env, stock);
+                copy
             }
             (Presence::Held | Presence::Unknown, _) => Salvaged::Awaited,
             (Presence::Finished | Presence::Lacking, _) => Salvaged::Gone,

@@ -53,6 +53,7 @@ impl LedgerSync {
     pub fn open(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
         ledger.begin_comparing(env, shared.id).into_iter().for_each(|message| shared.send(message));
+        Self::send_forgotten(ledger, shared);
         Self { comparison: Some(Comparison::open(ledger, shared)), ..Self::default() }
     }
 
@@ -167,6 +168,15 @@ impl LedgerSync {
         owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
         let laxer = ledger.take_laxer(shared.id);
         laxer.chunks(IDS_PER_REPORT).for_each(|part| shared.send(LedgerMessage::Laxer(part.to_vec())));
+    }
+
+    /// Call before anything that the source could take as word that a key was not delivered.
+    pub fn send_forgotten(ledger: &mut Ledger, shared: &mut Shared) {
+        if !shared.channel.leads
+            && let Some(message) = ledger.account(shared.id).take_forgotten()
+        {
+            shared.send(message);
+        }
     }
 
     pub fn send_drops(ledger: &mut Ledger, shared: &mut Shared) {

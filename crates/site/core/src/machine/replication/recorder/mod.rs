@@ -9,6 +9,7 @@
 //! | [`Route`](route::Route) | Whether that session's entries go through the standby |
 //! | [`Recall`] | A successor's side: it seals the recorder, and fetches what its own disk lacks |
 
+mod deliveries;
 mod fact;
 mod recall;
 mod recordings;
