@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use keybraid_config::Loaded;
-use keybraid_core::wire::AFTER_0_4;
 use keybraid_core::{Event, MachineId};
 use keybraid_tls::Identity;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -50,7 +49,7 @@ pub fn start(
 }
 
 async fn keep_asking(mut config: Current, engine: EngineHandle) {
-    let can_ask = |it: &Arc<Loaded>| it.has_standby(it.core.id) && it.core.topology.allows(AFTER_0_4);
+    let can_ask = |it: &Arc<Loaded>| it.has_standby(it.core.id);
     while let Ok(loaded) = config.wait_for(can_ask).await.map(|it| it.clone()) {
         let ask = async {
             let stream = dial_for(PULSE_PROTOCOL, loaded.clone(), loaded.me().partner()).await?;

@@ -3,14 +3,13 @@
 //! A tip is noted at each start, before an operator's order takes effect or a reader gets an event, and soon after
 //! any other event. A run is **witnessed** once most of the witnesses' machines have checked its trail. An export that comes sooner says so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use keybraid_config::Loaded;
 use keybraid_core::MachineId;
-use keybraid_core::wire::AFTER_0_4;
 use keybraid_store::AuditReader;
 use keybraid_store::audit::{Event, Owner, Tip};
 use tokio::sync::{Mutex, mpsc, watch};
@@ -41,8 +40,6 @@ type Holders = BTreeMap<MachineId, bool>;
 struct Progress {
     /// For each machine that counts, how many records of events its tip covers.
     noted: BTreeMap<MachineId, Option<u64>>,
-    /// Whether tips are kept at all, which release 0.4.0 does not do.
-    is_in_force: bool,
     is_witnessed: bool,
 }
 
@@ -83,7 +80,7 @@ impl Tips {
         let tips = Self { config, audit, events, hurry, progress, readers, turn };
         let events = tips.events.clone();
         tips.audit.on_events(move || events.send_modify(|count| *count += 1));
-        tips.set_holders(holders_of(&tips.config.borrow()).as_ref());
+        tips.set_holders(&holders_of(&tips.config.borrow()));
         tokio::spawn(tips.clone().follow_holders());
         tokio::spawn(tips.clone().answer(callers));
         tokio::spawn(tips.clone().withdraw_warning());
@@ -99,10 +96,7 @@ impl Tips {
 
     /// Call before the trail is read. If this run is not witnessed, the trail then says so.
     pub async fn before_reading(&self) -> Result<()> {
-        let is_in_doubt = || {
-            let progress = self.progress.borrow();
-            progress.is_in_force && !progress.is_witnessed
-        };
+        let is_in_doubt = || !self.progress.borrow().is_witnessed;
         let mut readers = self.readers.lock().await;
         if is_in_doubt() {
             self.wait_for_reader(&mut readers, 0).await;
@@ -143,18 +137,17 @@ impl Tips {
     async fn follow_holders(mut self) -> Result<()> {
         loop {
             let holders = holders_of(&self.config.borrow_and_update());
-            self.set_holders(holders.as_ref());
-            let all =
-                holders.iter().flatten().map(|(holder, counts)| self.clone().keep_noting(*holder, *counts));
+            self.set_holders(&holders);
+            let all = holders.iter().map(|(holder, counts)| self.clone().keep_noting(*holder, *counts));
             let _noting = JoinSet::from_iter(all);
             self.config.wait_for(|config| holders_of(config) != holders).await?;
         }
     }
 
-    fn set_holders(&self, holders: Option<&Holders>) {
-        let counted = holders.into_iter().flatten().filter(|(_, counts)| **counts);
+    fn set_holders(&self, holders: &Holders) {
+        let counted = holders.iter().filter(|(_, counts)| **counts);
         let noted = counted.map(|(holder, _)| (*holder, None)).collect();
-        self.progress.send_modify(|it| (it.noted, it.is_in_force) = (noted, holders.is_some()));
+        self.progress.send_modify(|it| it.noted = noted);
     }
 
     async fn keep_noting(self, holder: MachineId, counts: bool) {
@@ -230,11 +223,8 @@ pub fn owner(config: &Loaded) -> Owner<'_> {
     Owner { key_id: &config.credentials.identity.key_id, revoked: config.revoked_certs() }
 }
 
-/// `None` until the upgrade is finalised.
-fn holders_of(config: &Loaded) -> Option<Holders> {
-    let present = BTreeSet::from_iter(&config.core.witnesses);
-    let nodes = config.machines.former_witnesses.iter().flatten().chain(&config.core.witnesses);
-    let nodes = nodes.filter(|node| !config.machines.gone.contains(node));
-    let machines = nodes.flat_map(|node| config.other_machines(*node));
-    config.formats.allows(AFTER_0_4).then(|| machines.map(|it| (it, present.contains(&it.node))).collect())
+fn holders_of(config: &Loaded) -> Holders {
+    let nodes = config.witnesses_so_far().into_iter().filter(|node| !config.machines.gone.contains(node));
+    let machines = nodes.flat_map(|node| config.other_machines(node));
+    machines.map(|it| (it, config.core.witnesses.contains(&it.node))).collect()
 }

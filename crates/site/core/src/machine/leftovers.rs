@@ -8,7 +8,6 @@ use super::identity::replaced::ASK_EVERY;
 use super::messages::{Leftovers, ToPartner};
 use super::{Machine, State};
 use crate::stock::Ledger;
-use crate::wire::AFTER_0_4;
 
 impl Machine {
     /// Call on every poll. Nobody tells a stopped copy of `finalise`, so it is the active machine that waits for that.
@@ -55,9 +54,9 @@ impl Machine {
 
     fn answer_leftovers(&mut self, message: Leftovers) -> Vec<Leftovers> {
         let port = &self.parts.port;
-        let (me, now, is_finalised) = (port.config.id, port.now, port.config.topology.allows(AFTER_0_4));
+        let (me, now) = (port.config.id, port.now);
         let node = match &mut self.state {
-            State::Active(active) => active.node.as_mut().filter(|_| is_finalised),
+            State::Active(active) => active.node.as_mut(),
             _ => None,
         };
         match (message, node) {

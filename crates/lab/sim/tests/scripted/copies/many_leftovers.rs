@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use keybraid_core::wire::{AFTER_0_4, RestoringMessage};
+use keybraid_core::wire::RestoringMessage;
 use keybraid_core::{Denied, Limits};
 use keybraid_sim::mover::Mover;
 
 use super::*;
 use crate::moves::relocate;
-use crate::recovery::estates::set_protocol;
 
 struct Story {
     net: Net,
@@ -196,33 +195,6 @@ fn a_key_that_has_come_back_expires_and_stays_away() {
         story.net.wait(700 * SECOND);
         assert_eq!(story.reply(&pair, 0).err(), Some(Denied::NotFound));
     }
-}
-
-#[test]
-fn nothing_comes_back_until_the_upgrade_is_finalised() {
-    let pair = odd(&Pair::a_to_b());
-    let mut story = Story::of(&[A], std::slice::from_ref(&pair));
-    set_protocol(&mut story.net, AFTER_0_4 - 1);
-    story.heal();
-    assert_eq!(story.reply(&pair, 0).err(), Some(Denied::NotFound));
-    set_protocol(&mut story.net, AFTER_0_4);
-    story.net.wait(5 * SECOND);
-    story.assert_comes_once(&pair, 0);
-}
-
-/// L1703. The operator's commands reach only the machines that the map lists.
-#[test]
-fn it_comes_back_although_the_copy_is_not_told_of_that() {
-    let pair = odd(&Pair::a_to_b());
-    let mut story = Story::of(&[A], std::slice::from_ref(&pair));
-    set_protocol(&mut story.net, AFTER_0_4 - 1);
-    story.heal();
-    let world = story.net.world();
-    for machine in Vec::from_iter(EVERY_NODE.into_iter().flat_map(|node| world.machines_of(node))) {
-        world.reconfigure_original(machine, |it| Arc::make_mut(&mut it.topology).protocol = Some(AFTER_0_4));
-    }
-    story.net.wait(5 * SECOND);
-    story.assert_comes_once(&pair, 0);
 }
 
 /// Only one node goes back, to before the key or to empty disks, so its peers know that the key has ended.

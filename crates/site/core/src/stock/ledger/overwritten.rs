@@ -12,7 +12,7 @@ use super::{Preload, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::UNISSUED_LIFETIME;
 use crate::journal::{self, Record, Records};
-use crate::wire::{AFTER_0_4, Place, StockId};
+use crate::wire::{Place, StockId};
 use crate::{Config, DamagedRecord, KeyId, Micros, NodeId, RecordKey, SECOND, Secret};
 
 type Write = (RecordKey, Option<Secret>);
@@ -129,8 +129,7 @@ impl Overwritten {
                     || kept.stored.is_revoked_in(&config.revocations);
                 if has_ended {
                     writes.extend(erasure((stock, untagged), kept));
-                } else if config.topology.allows(AFTER_0_4) && !std::mem::replace(&mut kept.is_on_disk, true)
-                {
+                } else if !std::mem::replace(&mut kept.is_on_disk, true) {
                     writes.push((
                         Record::Overwritten(stock, untagged).key(),
                         Some(encode_secret(&kept.stored)),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::Ledger;
 use crate::env::Env;
-use crate::wire::{AFTER_0_4, ReadOn, StockId};
+use crate::wire::{ReadOn, StockId};
 use crate::{AppName, KeyId, Micros, Moves, NodeId, SECOND};
 
 /// Its keys' sources name them to the new home in their own time, so it is told several times.
@@ -89,7 +89,7 @@ impl Ledger {
         let has_moved = |slave: &str| stays(&env.config.moves, slave) != stays(&before, slave);
         let counts =
             [&mut self.read, &mut self.strays.read].into_iter().flat_map(|it| it.end_counts(has_moved));
-        let may_tell = env.config.topology.allows(AFTER_0_4) && !env.tenure.disk_may_be_old();
+        let may_tell = !env.tenure.disk_may_be_old();
         for ((master, slave), keys) in Vec::from_iter(counts) {
             let stays = stays(&before, &slave) + 1;
             let home = next_home(env, &slave, env.me(), stays).filter(|home| may_tell && *home != env.me());

@@ -14,7 +14,7 @@ use crate::env::{Env, MOST_FOREIGN_DEED_BYTES, UNISSUED_LIFETIME};
 use crate::journal::{self, Pending, Record};
 use crate::repeating::repeat_page_at;
 use crate::view::register::Memos;
-use crate::wire::{AFTER_0_4, Deed, Deposit, Place, ReclaimMessage};
+use crate::wire::{Deed, Deposit, Place, ReclaimMessage};
 use crate::{IssueRequest, KeyId, MILLISECOND, Micros, NodeId, SECOND, WaitingFor};
 
 /// A question is repeated no sooner than the first if a call waits for it, and otherwise than the second.
@@ -226,7 +226,6 @@ impl Ledger {
         if has_had_rival {
             self.reclaiming.store_floors(env, BTreeMap::new());
         } else if heard.iter().any(|node| floors.get(node) != Some(&RISING))
-            && env.config.topology.allows(AFTER_0_4)
             && !self.pads.is_empty()
             && halves.is_empty()
             && self.parked.wrapped().next().is_none()

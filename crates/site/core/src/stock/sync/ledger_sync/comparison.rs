@@ -13,7 +13,7 @@ use std::ops::Range;
 use crate::env::Env;
 use crate::stock::ledger::{Ledger, MAX_PARTS, Sums};
 use crate::stock::shared::Shared;
-use crate::wire::{AFTER_0_4, LedgerMessage, Listing, Sum};
+use crate::wire::{LedgerMessage, Listing, Sum};
 use crate::{KeyId, MILLISECOND, Micros};
 
 /// A range with no more keys than this is listed.
@@ -149,7 +149,7 @@ impl Comparison {
     pub fn advance(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Vec<KeyId> {
         let window = IN_FLIGHT + (shared.channel.liveness.round_trip.get() / ROUND_TRIP_PER_MESSAGE) as usize;
         while !self.newer.is_empty() && self.newer.end == self.own_end && self.newer_in_flight < window {
-            if self.their_end == Some(self.newer.start) && env.config.topology.allows(AFTER_0_4) {
+            if self.their_end == Some(self.newer.start) {
                 let skipped = ledger.account(shared.id).skipped_within(&self.newer);
                 if !skipped.is_empty() {
                     shared.send(LedgerMessage::Skipped(skipped));
