@@ -10,4 +10,4 @@
 
 **What lost.** Telling the copy of `finalise` would need a message, and a second place that decides.
 
-**Test.** `it_comes_back_although_the_copy_is_not_told_of_that` in `crates/lab/sim/tests/scripted/copies/many_leftovers.rs`.
+**Test.** It went with the gate, once 0.4.0 could no longer run beside this release. Neither machine now waits for `finalise`.
