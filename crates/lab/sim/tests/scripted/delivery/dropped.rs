@@ -213,7 +213,13 @@ fn an_old_disk_leaves_it_to_the_source_to_record_a_revoked_key() {
     assert!(!holds(&net, B, &read) && !holds(&net, B, &left));
     net.end(down[0]);
     net.wait(5 * SECOND);
-    assert_eq!([expired(&mut net, A), expired(&mut net, B)], [vec![left.keys[0].0], vec![]]);
+    // The disk that was lost may have delivered it, for all that either node knows.
+    let endings = [A, B].map(|node| {
+        let entries = net.world().trail(node.into()).iter();
+        let ended = entries.filter(|entry| matches!(entry.event, AuditEvent::Expired | AuditEvent::Unknown));
+        Vec::from_iter(ended.map(|entry| (entry.event, entry.id)))
+    });
+    assert_eq!(endings, [vec![(AuditEvent::Unknown, left.keys[0].0)], vec![]]);
 }
 
 /// With no link key the emptied source can open no session, so nothing ends the key's record.
