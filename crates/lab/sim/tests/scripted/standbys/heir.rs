@@ -70,7 +70,7 @@ fn an_heir_gives_its_first_key_after_six_round_trips() {
     }
 }
 
-/// P2431. Its pledge listed only keys that were long gone.
+/// P3511. Its pledge listed only keys that were long gone.
 #[test]
 fn so_it_does_if_the_stock_was_far_for_a_while() {
     let (mut net, pair) = near_stock();
@@ -139,6 +139,31 @@ fn an_heir_has_no_key_that_the_other_disk_gives_to_a_token() {
 fn it_would_if_earmarked_keys_were_taken() {
     keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TakeEarmarked));
     take_over_during_a_batch();
+}
+
+/// K3510. The link's retirement is stored with the next commit, and the erasure of its keys only by the next tick. A
+/// destination that is down has not heard of that.
+#[test]
+fn an_heir_has_no_key_that_crossed_a_retired_link() {
+    for delay in [0, 70, 140].map(|ms| ms * MS) {
+        let (mut net, pair) = near_stock();
+        let heir = net.world().resolve(A, Which::Standby);
+        net.world().trail(heir);
+        let away = net.kill(B, DiskFate::Kept);
+        net.within(SECOND, |net| net.ask(&pair).is_err());
+        net.wait(delay);
+        let link = net.world().topology().link_index(A, R1).unwrap();
+        net.begin(Fault::Retire { link, node: A });
+        // Even a refused call of a master with a cap makes a commit.
+        net.begin_asking(&pair.clone().with(|it| it.max_bits_per_s = std::num::NonZero::new(1_000_000)));
+        net.wait(2 * MS);
+        net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+        net.end(away);
+        net.wait(SECOND);
+        (0..20).for_each(|_| _ = net.rekey(&pair));
+        let paths = Vec::from_iter(net.world().trail(heir).iter().flat_map(|entry| entry.paths.to_vec()));
+        assert!(!paths.is_empty() && paths.iter().all(|path| path[1] != R1), "after {delay} us");
+    }
 }
 
 /// The calls that wait share one message, where each had rewritten pages at both nodes.
