@@ -20,4 +20,4 @@
 
 **Cost.** The stock has no earmarks until a commit later.
 
-**Test.** `bugs/cases/k3510_heir_revives_a_retired_links_keys.py`.
+**Test.** `an_heir_has_no_key_that_crossed_a_retired_link`, in `crates/lab/sim/tests/scripted/standbys/heir.rs`, fails without the fix. The script that first showed it held in its eight tries.

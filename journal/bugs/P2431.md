@@ -8,7 +8,7 @@
 
 **Cause, traced.** After 70 ms of silence, the round trips were: two for the vote, two for the session, five for pad and a shipment, one for the bind, and one or two for the reply. Only far stocks left ready keys to an heir.
 
-**Fix.** A near stock [earmarks](../decisions/earmarked-keys.md) all but its next few ready keys for the standby, which renumbers them. In virtual time the first key takes six round trips from the end of the silence, where it took 11.6.
+**Fix.** A near stock [earmarks](../decisions/earmarked-keys.md) all but its next few ready keys for the standby, which renumbers them. In virtual time the first key takes six round trips from the end of the silence, where it took 11.6. The script that first showed it took 155 to 162 ms, once [P3511](P3511.md) was mended too.
 
 **Cost.** A burst that reaches the earmarked keys waits for one more commit, about once a minute at most. A stock with under three ready keys has none to earmark, and its heir is as slow as before.
 

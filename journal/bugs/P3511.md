@@ -1,6 +1,4 @@
-# P3511: a stock that was once far keeps an old pledge, and its heir starts with no key
-
-**Known issue.** A stock that has seemed far, as it can just after a takeover, earmarks no keys until one is renumbered or given up. Its next takeover is as slow as before [P2431](P2431.md)'s fix.
+# P3511: a stock that was once far kept an old pledge, and its heir started with no key
 
 **Found by** a model testing takeovers, which ran P2431's deleted script on `93bc404b`.
 
@@ -20,6 +18,8 @@ P2431's own script meets it at every second pause, also after 20 s of calm. On q
 
 One call in another key size, which makes the source renumber, cures both cases: 2 of 2 runs of the first, and 143 to 148 ms at all four pauses of the second.
 
-**A possible fix.** Withdraw a stored pledge once it is no longer wanted.
+**Fix.** A stock that is near withdraws its pledge. This script then held, and P2431's took 155 to 162 ms at all four pauses.
 
-**Test.** `bugs/cases/p3511_stale_pledge_stops_earmarking.py`.
+**Cost.** Its session waits for one commit as it turns near.
+
+**Test.** `so_it_does_if_the_stock_was_far_for_a_while`, in `crates/lab/sim/tests/scripted/standbys/heir.rs`, fails without the fix.

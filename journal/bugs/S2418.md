@@ -12,6 +12,6 @@
 
 **Cause, read in the code and borne out by the fix.** The active machine gives up after 48 ms and the standby after 70, so the one that is being cut off wins a view with no standby (`Active::review_partner` and `plan`). `Waiting::title` then has no title for the standby. The roll call cannot help, since all peers still answer at that moment.
 
-**Fix to try.** Keeping the standby's session ([S2417](S2417.md)) does not help, since the view without it is won either way. That view must still let it take over, once the recorder stops hearing the active run. A prototype of that held in 2 of 2 runs, but it is a new protocol with no model: see [the decision](../decisions/stalls-and-silence.md).
+**Fix to try.** Keeping the standby's session ([S2417](S2417.md)) does not help, since the view without it is won either way. That view must still let it take over, once the recorder stops hearing the active run. A prototype of that held in 2 of 2 runs, and its core has a model now, but it is not built: see [the decision](../decisions/stalls-and-silence.md).
 
 **Test.** `a_cut_that_reaches_the_partner_first_would_not_stop_the_site` in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, expected to fail.

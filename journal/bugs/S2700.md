@@ -14,8 +14,12 @@
 
 **Fix, in part.** For 6 s after its partner's return, a machine's replies give a time within which to dial it: 3 ms for each caller. The Rust, Python and Java clients heed that. So it helps sites with well under 2,000 callers.
 
+That time is now divided by the machine's cores, down to a second. With two cores, 2,000 callers and 6,000 rekeys a second, the second kill missed 299, 288 and 0 of 66,000, where it had missed 597, 381 and 528. No call hung in either.
+
+**What is left.** A handshake takes about 1.2 ms of one core of that host, of which 29% is the kernel's. So 2,000 take 2.4 s of a core that is already a third busy, and one core cannot be ready in 3 s. The script still showed a hung call on its two shared cores. By reading, the door turns nobody away while under 400 wait, and newcomers go first.
+
 **What did not work.** At 1 ms for each of 2,000 callers, five runs of six had no call hang, where all five of 0.5.0's had 74 to 846. But as many rekeys were missed, and in two runs the handshakes made thousands of calls late before the second kill. One core of that busy host, beside its other work, seemed to take about 400 a second. So no pace connects 2,000 callers in 3 s.
 
 **Fix to try.** Do not report a site as covered until most of its callers are connected to both machines. That would protect an upgrade, but not two failures.
 
-**Tests.** `callers_dial_a_machine_when_its_partner_says_that_it_is_back`, in `crates/site/etsi/tests/hints.rs`. `a_kill_just_after_the_heirs_restart`, in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, shows the rest by timing. It is smaller than the find: 1,000 pairs on two shared cores.
+**Tests.** `callers_hear_of_a_return_for_a_while_and_at_a_pace_that_suits_their_number` in `crates/site/node/src/engine/partner.rs`, and `callers_dial_a_machine_when_its_partner_says_that_it_is_back`, in `crates/site/etsi/tests/hints.rs`. `a_kill_just_after_the_heirs_restart`, in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, shows the rest by timing. It is smaller than the find: 1,000 pairs on two shared cores.

@@ -71,8 +71,6 @@ The source of a near stock earmarks all but its next 0.1 s of ready keys. The li
 
 With a switch for each of the first changes, twelve runs at 4,550 a second missed 0 to 1,397, in no order: the host's noise hid them all.
 
-RESULTS
-
 ## Wrong guesses
 
 - **That a kill is found at once.** With 2,000 callers it took as long as a pause.

@@ -41,5 +41,13 @@ A standby that is dropped from the view is still sent commits for a second. That
 It stopped none of 80 simulated sites, where keeping the session alone stopped 38. It applies to `3fa2b11f`, with an earlier form of the kept session, and is not landed because:
 
 - It adds a field to `View`, with no gate or conversion.
-- No model covers it.
 - Sessions, gateways and `remove-standby` rely on `is_alone`, and a machine with an heir is not alone.
+
+[A model](../../crates/lab/sim/tests/models/heirs.rs) now covers that design, with one recorder that may restart. Each of these rules breaks a promise if it is left out:
+
+- A reply waits for the recorder's named run, with no fallback. A bind and a grant wait for the heir.
+- Only a view that follows one with that standby or heir may name an heir, and a change of recorder drops it.
+- The heir seals the very view that it succeeds, at the named run.
+- It forgets its [earmarked keys](earmarked-keys.md), so it starts as slowly as any heir used to.
+
+The model has no restart of the active machine, no new session, no pledge, no `dec_keys` and no gateway. Those come next.

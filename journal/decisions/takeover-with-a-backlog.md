@@ -70,7 +70,7 @@ Syncs add 1.3 cores, which leaves less than two of the 12 spare.
 | Option | Why not |
 |---|---|
 | Opening sessions only as calls ask | The profile shows nothing to gain |
-| Pledging near stocks' ready keys to the heir | It would save the second 35 ms. But each commit about a pledged stock reaches the standby before the active machine's disk, which every call would pay for. |
+| Pledging near stocks' ready keys to the heir | It would save the second 35 ms. But each commit about a pledged stock reaches the standby before the active machine's disk, which every call would pay for. They are now [earmarked](earmarked-keys.md) instead. |
 | An heir that asks no keeper | Asking costs one round trip, and keeps one rule for every run |
 | A keeper's index of deposits by key | The highest serial answers the usual question. Otherwise it passes over 131,072 deposits in an answer. |
 | Sending a retry its deeds at once | That is a second way to fetch them, with its own rule for partial batches |
