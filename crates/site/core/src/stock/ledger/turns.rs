@@ -19,15 +19,13 @@ pub(super) struct Turns<Value> {
     /// The first is never empty.
     slots: VecDeque<Slot<Value>>,
     first_turn: u64,
-    /// That of the last slot, which is seldom in the cache when the next key comes.
-    highest: Option<u64>,
     out_of_order: BTreeMap<KeyId, u64>,
     len: usize,
 }
 
 impl<Value> Default for Turns<Value> {
     fn default() -> Self {
-        Self { slots: VecDeque::new(), first_turn: 0, highest: None, out_of_order: BTreeMap::new(), len: 0 }
+        Self { slots: VecDeque::new(), first_turn: 0, out_of_order: BTreeMap::new(), len: 0 }
     }
 }
 
@@ -55,14 +53,15 @@ impl<Value> Turns<Value> {
     /// The key takes the next turn, and leaves any that it had.
     pub fn push(&mut self, untagged: KeyId, value: Value) {
         self.remove(untagged);
-        if self.highest >= Some(untagged.serial()) {
+        let before = self.slots.back().map(|slot| slot.highest);
+        if before >= Some(untagged.serial()) {
             self.out_of_order.insert(untagged, self.first_turn + self.slots.len() as u64);
         }
         if self.slots.len() == self.slots.capacity() {
             // Doubling would leave a third of the memory empty.
             self.slots.reserve_exact(self.slots.len() / 4 + 1);
         }
-        let highest = *self.highest.insert(self.highest.unwrap_or(0).max(untagged.serial()));
+        let highest = before.unwrap_or(0).max(untagged.serial());
         self.slots.push_back(Slot { untagged, highest, value: Some(value) });
         self.len += 1;
     }
@@ -75,7 +74,6 @@ impl<Value> Turns<Value> {
         while self.slots.pop_front_if(|slot| slot.value.is_none()).is_some() {
             self.first_turn += 1;
         }
-        self.highest.take_if(|_| self.slots.is_empty());
         if self.slots.len() < self.slots.capacity() / 4 {
             self.slots.shrink_to(2 * self.slots.len());
         }
@@ -124,7 +122,7 @@ impl<Value> Turns<Value> {
         }
         let is_before = |at: usize| self.slots[at].highest < untagged.serial();
         let (mut low, mut high, mut step) = (0, self.slots.len().checked_sub(1)?, 1);
-        if self.highest < Some(untagged.serial()) {
+        if is_before(high) {
             return None;
         } else if !is_before(0) {
             high = 0;
