@@ -4,6 +4,15 @@
 
 **Outcome.** Their changes save about 3% of the nodes' CPU. **They do not give 1.2,** and nothing that was tried put the idle quarter of the cores to work.
 
+With all the other changes up to `72a469a3`, beside the like build of `673e356b`, in four alternate runs of 4 s:
+
+| Rekeys a second | Before | After | Ratio of the medians |
+|---|---|---|---|
+| `four-cores` | 28,150; 17,814; 18,452; 21,403 | 25,547; 24,490; 21,344; 26,565 | 1.26 |
+| With standbys and tokens | 17,567; 20,963; 22,531; 14,996 | 24,262; 22,190; 20,900; 20,030 | 1.12 |
+
+The ranges overlap, so those ratios need a quiet machine. The first came from busier cores, 2.99 against 2.52, and not from cheaper rekeys.
+
 ## How it was measured
 
 A 32-core AMD EPYC virtual machine with a load of 50 to 140, and files in memory. Builds are incremental, with 16 codegen units, and are compared only with their like. `bench` checks every key, and none was wrong. A few runs missed up to 126 rekeys, with old builds and new.
@@ -44,7 +53,7 @@ No function of theirs has over 1.3%, and no instruction of the program itself ov
 
 The second row was measured while it also spared a clone of each entry for the recorder, 0.2% of a profile. That part was dropped when entries came to go through the standby.
 
-No test holds the first two gains, since the tests have no count of allocations or instructions. `a_standby_packs_a_page_as_it_loads_it_if_every_key_has_been_read` holds the packing.
+No test holds the first two gains, since the tests have no count of allocations or instructions. `a_standby_packs_a_page_as_it_loads_it_if_every_key_has_been_read` holds the packing, and fails without it.
 
 ## The idle cores
 
@@ -84,6 +93,7 @@ A woken thread also waited 0.45 ms for a core on average, while the cores were 2
 |---|---|
 | [A standby's orders in one buffer](orders-in-one-buffer.patch) | Encoding them was 0.6% before and 0.7% after. With an earlier form of the packing, the standbys took 31.6, 45.4, 31.7, 50.5 and 37.4 µs a rekey, against 31.7, 45.8, 30.9, 52.7 and 35.2. |
 | Packing a page as it is loaded once its keys are only handed over | Many are rewritten as they are read, and must be unpacked again |
+| Keeping a copy of the highest serial among a pair's read keys | A standby's searches took 0.3% to 0.4% before, and 0.4% after |
 | Folding at 16 MB, not 4 | The fold took 21.1 and 20.7 µs a rekey against 20.5 and 21.3, for 10 to 35 MB more |
 | SQLite spilling at 16 MB, not 0.5 | 22.4 and 20.5 against 20.4 and 20.1 |
 | [The directory's first 14,336 names in one shard](first-shard-first.patch) | Look-ups went from 1.1% to 0.7%, but 100,000 names no longer fit in 4 MB |
