@@ -10,6 +10,6 @@
 
 **Why there is no fix.** Take any run in which the active machine replies with keys, and its last step before the reply leaves. Pause it there. The standby cannot tell that from a crash, so it must take over and serve, or else one crash stops the site. Then let the machine go on, with no message delivered. Its memory is the same as in the first run, so it replies. Reading a clock only moves the pause to just after that. And a reply that has left can be held up on the application's line for as long.
 
-**What narrows it.** [The standby's report of a commit](../decisions/round-trips.md) confirms a reply only in the turn in which it comes, and only if the machine has not noticed a stall of its own since it sent the commit. Otherwise it asks again, as it always did. So a pause must begin within that one turn, or while a second confirmation is on its way.
+**What narrows it.** [The standby's report of a commit](../decisions/round-trips.md) confirms a reply only in the turn in which it comes, and only if the machine has not noticed a stall of its own since it sent the commit. Otherwise it asks again, as it always did. So a pause must begin within that one turn, or while a second confirmation is on its way. Or the line must hold the report up for about as long as a takeover takes.
 
 **Tests,** in `crates/lab/sim/tests/scripted/round_trips.rs`: `a_call_that_overlaps_a_takeover_would_get_no_keys_from_the_old_machine` is expected to fail, and `a_report_that_waited_through_a_pause_confirms_nothing` passes. The model in `crates/lab/sim/tests/models/confirmations.rs` reaches such a reply under every rule, and none to a later call.

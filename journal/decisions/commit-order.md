@@ -21,6 +21,7 @@ The least is one sync and one round trip for each call, since its entry must be 
 |---|---|---|
 | A deed leaves once the standby has received its commit | An heir is that same run, so its memory has the owner | `RecordUnreceived`: bits are used twice, in 13 steps |
 | The site stores a token once the recorder has received its deed | A sealed recorder sends no receipt, so a replaced run's disk never has the token. And a recovery node has every token that the site has. | `StoreTokenEarly`: IDs fall, in 13 |
+| Where no recorder is needed, the active machine's disk gets a token once the standby has received it | Added for [W3301](../bugs/W3301.md): no heir had served when that call was made | `StoreTokenUnreceived`: IDs fall, in 19 |
 | While the recorder may have changed, a call first waits for a confirmation | No successor need seal the former one | `TakeWhileChanging`: IDs fall, in 14 |
 | A home believes the deeds of its own keys that come back with a master | The recorder may have had a token that the site lacks | `DropOwnDeeds`: a second key, in 15 |
 | Each commit stores where its oldest withheld token was tied, and a successor fetches deeds from there | Added for [W2501](../bugs/W2501.md): a disk can be past a deed and lack its token | `RecallPastTokens`: a second key |
@@ -28,7 +29,7 @@ The least is one sync and one round trip for each call, since its entry must be 
 | A wrap, and any call before `finalise`, first waits for a confirmation | Keepers get the token too, and release 0.4.0 takes no deed back | `TakeUnconfirmed`: IDs fall, in 13 |
 
 A site that has been recovered also withdraws each earlier key that it has no token for before that expires, since the recovery node may have one.
-The standby's last confirmation stays: it is local, and [dropping it](overlapping-commits.md#one-round-trip-to-the-standby-dropped) failed before.
+The standby's last confirmation stayed, since [dropping it](overlapping-commits.md#one-round-trip-to-the-standby-dropped) had failed before. Its report of the commit [now serves for that](round-trips.md).
 
 ## The model
 

@@ -10,6 +10,8 @@ use crate::wire::{Place, Position};
 pub(crate) struct WithheldTokens {
     /// By untagged ID, with whether a commit has the token by now.
     keys: BTreeMap<KeyId, bool>,
+    /// The open batch has a token that the standby must have before this machine's disk does.
+    pub awaits_standby: bool,
     /// The run's commits have come at least this far.
     pub position: Position,
     /// Each with the ticket of its deed, and the earliest position at which any recorder was sent that.

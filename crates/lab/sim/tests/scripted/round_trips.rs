@@ -76,8 +76,8 @@ fn the_standbys_report_of_a_commit_confirms_its_replies() {
     assert_eq!(costs(&mut apart(&[A, B]), |_| Pair::a_to_b()), [ONE_WORD, ONE_WORD]);
 }
 
-/// The commit and the deed go to the standby, which reports its own sync and then the recorder's.
-const THROUGH_STANDBY: Cost = Cost { took: 3 * TRIP + SYNC, to_partners: 3, with_recorders: 2 };
+/// The commit and the deed go to the standby, which reports its receipt, its own sync and then the recorder's.
+const THROUGH_STANDBY: Cost = Cost { took: 3 * TRIP + SYNC, to_partners: 4, with_recorders: 2 };
 /// The standby's receipt, the recorder's sync and the standby's confirmation are each asked for in turn.
 const DIRECT: Cost = Cost { took: 4 * TRIP + SYNC, to_partners: 5, with_recorders: 2 };
 

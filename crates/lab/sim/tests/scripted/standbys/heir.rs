@@ -111,14 +111,14 @@ fn an_inherited_key_has_its_whole_lifetime_however_old_it_was() {
     }
 }
 
-/// The active machine is cut off, and has a call for more keys than are free. If it stored that call's token and its disk
-/// led again, a retry would get those keys.
+/// The active machine is cut off, and has a call for more keys than are free. The call has no token, which would keep
+/// its commit from that machine's disk, and so hide which keys it took.
 fn take_over_during_a_batch() {
     let (mut net, _) = near_stock();
     let (active, since) = (net.world().resolve(A, Which::Active), net.sent.len());
     net.world().trail(active);
     net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Active));
-    let batch = with_token(1).with(|it| it.count = 30);
+    let batch = with_token(1).with(|it| (it.count, it.retry) = (30, None));
     net.world().call_machine(active, Request::Issue(batch.request), Delivery::Whole);
     net.wait(SECOND / 2);
     ask_at_once(&mut net, &Vec::from_iter((31..=60).map(with_token)));
@@ -129,7 +129,7 @@ fn take_over_during_a_batch() {
 }
 
 #[test]
-fn an_heir_has_no_key_that_the_other_disk_gives_to_a_token() {
+fn an_heir_has_no_key_that_the_other_disk_gives_to_a_pair() {
     take_over_during_a_batch();
 }
 

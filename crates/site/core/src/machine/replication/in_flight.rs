@@ -60,6 +60,10 @@ impl<T> InFlight<T> {
         self.oldest().map(|(began, _)| began)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.commits.iter().map(|(_, commit)| commit)
+    }
+
     pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut T> {
         self.commits.iter_mut().map(|(_, commit)| commit)
     }

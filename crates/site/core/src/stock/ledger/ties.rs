@@ -17,7 +17,10 @@ impl HeldKey {
             let is_wrapped = stock.destination == env.me();
             let level = env.awaits(Step::Record, is_wrapped).site;
             env.journal.withhold(Record::Deed(stock, untagged), level);
-            if ties.has_token() && !before.has_token() && env.withholds_token(is_wrapped) {
+            let is_new = ties.has_token() && !before.has_token();
+            env.journal.tokens.awaits_standby |=
+                is_new && env.awaits(Step::StoreToken, is_wrapped).site > Level::Nothing;
+            if is_new && env.withholds_token(is_wrapped) {
                 let ticket = env.journal.facts.draw_ticket();
                 env.journal.tokens.withhold(place, ticket, env.journal.tokens.position);
             }
