@@ -1,15 +1,13 @@
 #!/usr/bin/env bash
 # Builds target/debian/keybraid_VERSION_ARCH.deb and prints its path. Needs dpkg-dev and Python 3.11.
-# Usage: packaging/build-deb.sh [PROGRAM]    keybraidd must be beside it. Without one, it builds both for release.
+# Usage: packaging/build-deb.sh [PROGRAM]    keybraidd must be beside it. Without one, build.sh builds both.
 set -euo pipefail
 umask 022
 repo=$(realpath "$(dirname "$0")/..")
 if (($#)); then
     program=$1
 else
-    cargo build --profile deb --locked --manifest-path "$repo/Cargo.toml" --target-dir "$repo/target" \
-        --bin keybraid --bin keybraidd
-    program=$repo/target/deb/keybraid
+    program=$("$repo/packaging/build.sh")/keybraid
 fi
 
 work=$(mktemp -d)

@@ -40,7 +40,7 @@ No gain is shown in `four-cores`, whose code is warm. In the other four rounds d
 - **LTO** saves 1% to 4% more, for 18% more of a [first build](quick-build.md). It halves the link simulator's CPU, which may be what one client gains by. It stays off.
 - **One layout** was only a diagnosis, since it gives up address randomisation. The guess is that nodes on one core then share its branch predictions, so some of Tidewater's CPU is the price of 60 nodes on one machine.
 
-The package has fat LTO, so its calls should be direct already, and it was not measured. `RUSTFLAGS` in the environment replaces these flags, and `cargo install --git` does not read them.
+The package has fat LTO, and was [measured later](profile-guided-build.md). `RUSTFLAGS` in the environment replaces these flags, and `cargo install --git` does not read them.
 
 ## What stands in the way
 
