@@ -1,6 +1,7 @@
 """Prints each JSON report of `drill`, `bench --reports` or `simulate` as one line.
 
 Waits are the median, p99, p99.9 and the longest. Cores are those of all nodes, and of the busiest.
+With --terse, a line has only rekeys a second, misses, the median wait, p99 and the nodes' cores.
 """
 
 import json
@@ -38,7 +39,21 @@ def line(report: dict[str, Any]) -> str:
     return " ".join(parts)
 
 
+def terse_line(report: dict[str, Any]) -> str:
+    rekeys, wait = report["rekeys"], report["wait_ms"]
+    parts = [f"{rekeys['served'] / report['duration_s']:.0f} {rekeys['missed']} {wait['p50']:.3g} {wait['p99']:.0f}"]
+    if used := report.get("resources"):
+        parts.append(f"{used['nodes']['cores']:.2f}")
+    if over := report.get("overload"):
+        parts.append(f"{over['served_share']:.0%} of {over['capacity']:.0f} slow {report['generator']['calls']['slow']}")
+        parts.append(f"critical {over['critical_missed']}")
+    if report.get("violations"):
+        parts.append(f"VIOLATIONS {report['violation_counts']}")
+    return " ".join(parts)
+
+
 if __name__ == "__main__":
-    for path in map(Path, sys.argv[1:]):
+    is_terse = sys.argv[1:2] == ["--terse"]
+    for path in map(Path, sys.argv[1 + is_terse :]):
         text = path.read_text()
-        print(path.stem, line(json.loads(text)) if text else "NO REPORT")
+        print(path.stem, (terse_line if is_terse else line)(json.loads(text)) if text else "NO REPORT")
