@@ -49,9 +49,9 @@ fn slow_lines(net: &mut Net) -> FaultId {
 /// Two are for the vote, two for the session, and one each for new IDs and the recorder.
 #[track_caller]
 fn assert_first_key_after_six_round_trips(net: &mut Net, pair: &Pair) {
-    slow_lines(net);
+    let lines = slow_lines(net);
     let (heir, began) = (net.world().resolve(A, Which::Standby), net.now());
-    net.begin(Fault::Pause(A).at(Which::Active));
+    let pause = net.begin(Fault::Pause(A).at(Which::Active));
     let call = net.begin_asking(pair);
     while machine(net, heir).role == Role::Standby {
         net.wait(MS);
@@ -60,13 +60,20 @@ fn assert_first_key_after_six_round_trips(net: &mut Net, pair: &Pair) {
     let keys = net.finish_asking(pair, call).unwrap().unwrap();
     assert!(net.now() - gave_up < 7 * TRIP, "it took {} us", net.now() - gave_up);
     assert!(!net.collect(pair, &keys).unwrap().possible_repeat && net.now() - began < DEADLINE);
+    [lines, pause].into_iter().for_each(|fault| net.end(fault));
 }
 
 /// P2431.
 #[test]
 fn an_heir_gives_its_first_key_after_six_round_trips() {
-    for pair in [Pair::a_to_b(), with_token(1)] {
-        assert_first_key_after_six_round_trips(&mut near_stock().0, &pair);
+    for has_token in [false, true] {
+        let (mut net, usual) = near_stock();
+        for turn in 1..=4 {
+            let pair = if has_token { with_token(turn) } else { usual.clone() };
+            assert_first_key_after_six_round_trips(&mut net, &pair);
+            net.wait(SECOND);
+            rekey_closely(&mut net, 4 * SECOND, &[&usual]);
+        }
     }
 }
 
