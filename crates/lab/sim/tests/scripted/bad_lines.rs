@@ -263,11 +263,11 @@ fn no_spell_of_loss_at_a_standby_would_cost_a_rekey() {
 
 #[test]
 fn a_lossy_active_machine_loses_it() {
-    // Any change to the messages draws other losses, and one draw can cost three rekeys.
+    // One draw can cost three rekeys. These six cost eight when every reply waited for a confirmation of its own.
     let draws = [0.6, 0.6001, 0.6002, 0.6003, 0.6004, 0.6005].map(|loss| lossy_spells(Target::Active, loss));
     let (wins, misses) = draws.iter().fold((0, 0), |sum, draw| (sum.0 + draw.0, sum.1 + draw.1));
-    assert!(wins == 0 && misses <= 2 * draws.len() as u32, "P51 is rarer than that: {draws:?}");
-    timing_bug("P51", "were late", || assert_eq!(misses, 0, "rekeys were late"));
+    assert!(wins == 0 && misses <= 8, "P51 is rarer than that: {draws:?}");
+    timing_bug("P51", "were late", || assert_eq!(misses, 0, "rekeys were late: {draws:?}"));
     let (_, misses) = lossy_spells(Target::Active, 0.2);
     open_bug("P51", "were missed", || assert_eq!(misses, 0, "rekeys were missed"));
 }
