@@ -61,7 +61,9 @@ The plan was to delete that wait and `spread/hearsay.rs` too. Neither serves onl
 Protocol 7 and store format 8 are behind one gate, `AFTER_0_5`. A message that is only a hint needs none, since 0.5.0 skips it.
 
 A running network upgrades only from a finalised 0.5.0. A machine with an older map waits as above, and its probe has a new name, so that 0.5.0 counts as an earlier release there.
-`AFTER_0_4` remains where it covers the time from such a stop until `finalise` has taken its steps, such as enrolling SKIP callers.
+`AFTER_0_4` remains where it covers the time from such a stop until `finalise` has taken its steps, such as enrolling SKIP callers. It also still selects 0.4.0's layout of keys, which tests use to make its data, and a few rules of commits and replies that could now go.
+
+With the real 0.5.0, [`there_and_back.py`](../measurements/there_and_back.py) checked 223 keys across each of its six steps. That release's own `finalise` was refused, and a machine among unfinalised ones waited and named one.
 
 ## Evacuation
 

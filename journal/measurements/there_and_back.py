@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a network of release 0.4.0, takes it back, upgrades it again and finalises it. Every key is checked.
+"""Upgrades a network of the last release, takes it back, upgrades it again and finalises it. Every key is checked.
 
     KEYBRAID=old/keybraid python3 -m journal.measurements.there_and_back target/release/keybraid
 
