@@ -81,6 +81,6 @@ With a switch for each of the first changes, twelve runs at 4,550 a second misse
 
 - **The silence** is 70 ms of the 98 above, and up to 115 at a busy site. A shorter one [turns stalls into takeovers](stalls-and-silence.md#the-beat-of-a-busy-machine).
 - **The backlog is work.** The oldest call ends 85 to 100 ms after the vote, with both cores full. The store's fold took over half of the slaves' core for 100 ms of that in both traces.
-- **The return of the other machine** now misses more than the takeover. It is a member while it loads its whole ledger, folds its copy and compares trails, and commits then take up to 140 ms.
+- **The return of the other machine** now misses more than the takeover. It is a member while it loads its whole ledger, folds its copy and compares trails, and commits then take up to 140 ms ([P3420](../bugs/P3420.md)).
 - **Handshakes.** One takes 1.2 ms of a core there, so 2,000 callers cannot reconnect to one core in 3 s ([S2700](../bugs/S2700.md)).
 - **`drill takeovers --standbys`** could not be judged on this host. With its other cores busy, 0.5.0 missed 696 and 449 of 63,000, and `749389c6` 1,139. Later `749389c6` missed 1,064 and 296 of 57,000, and this work 478 and 851. In the three runs that were read, nearly all fell in the first two seconds or away from any kill.
