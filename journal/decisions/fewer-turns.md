@@ -73,4 +73,6 @@ The second to fourth ran just after the table above, with no plain build beside 
 
 **Wrong guesses.** That a busy host can compare two builds on Tidewater: at 6 cores of 8 a saving goes into smaller batches, and shows only in the wait. And that `four-cores` can be studied beside builds at idle priority: its threads do not preempt them, and the generator ran in bursts 8 ms apart.
 
+[A later census](wakings.md) removed more of the turns for syncs.
+
 **Left to try.** A stock is topped up 18 keys at a time, and each shipment takes about 20 messages, or an eighth of the CPU. A recorder's beats are 500 messages a second.
