@@ -13,6 +13,8 @@ With all the other changes up to `72a469a3`, beside the like build of `673e356b`
 
 The ranges overlap, so those ratios need a quiet machine. The first came from busier cores, 2.99 against 2.52, and not from cheaper rekeys.
 
+`hub --hub-cores 2 --capacity 4000`, three runs of 6 s, showed **no gain in CPU**: the busiest machine took 218, 211 and 213 µs a rekey, against 206, 219 and 183. It missed none, against 0, 753 and 499. The median node had 68 MB against 55, which was not traced.
+
 ## How it was measured
 
 A 32-core AMD EPYC virtual machine with a load of 50 to 140, and files in memory. Builds are incremental, with 16 codegen units, and are compared only with their like. `bench` checks every key, and none was wrong. A few runs missed up to 126 rekeys, with old builds and new.
@@ -118,7 +120,7 @@ Release builds of 0.5.0 and `749389c6`, alternately, for 2 to 3 s each. These ar
 | `idempotent` | 2 | 1,700 | 1,610 |
 | `one-client-2-hops` | 6 | 862 | 882 |
 
-`bench` has no case for `status`, and that was not timed. Nor was anything compared with 0.4.0.
+The cases on Tidewater, those past capacity and `50000-2-hops` were not timed here, nor was `status`, which has no case. Nor was anything compared with 0.4.0.
 
 ## What is left
 
