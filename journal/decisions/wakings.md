@@ -3,7 +3,7 @@
 **Problem.** Tidewater takes 1.65 ms of CPU for a rekey, where a busy hub takes 0.14. The aim was 0.85 of that from the code alone, and 0.4.0's median wait without standbys.
 
 **Outcome.** Two changes were kept. With the round's other changes up to `72a469a3`, a small mesh without standbys takes **0.89 to 0.92** of its CPU at `673e356b`, and its median wait is 0.2 to 0.3 ms shorter. So both aims are missed there.
-The two changes' own gains multiply to 0.88 without standbys, and 0.84 with them. That last figure was not measured as a whole.
+With standbys and tokens it takes **0.85 to 0.93**, and waits about 1 ms less. The two changes' own gains multiply to 0.88 without standbys, and 0.84 with them.
 
 ## Method
 
@@ -58,10 +58,12 @@ The difference is cache misses, and background work on behalf of no call.
 | **An active machine's own sync wakes nobody** beside a quick standby | 2,886 → 2,796 and 2,800, in one run | 0.97 |
 | **The code is on huge pages** | 1,778 → 1,622; 1,666 → 1,493; 2,061 → 1,846, with 2 late in each 5,600 or fewer | 0.91; 0.90; 0.90 |
 | All, with the round's other changes, against `673e356b` | 2,338 → 2,115; 1,850 → 1,652; 1,532 → 1,405 | 0.90; 0.89; 0.92 |
+| The same with standbys and tokens | 4,849 → 4,111; 4,528 → 4,231, with 102 and 10 of 3,920 late; 3,306 → 2,827 | 0.85; 0.93; 0.86 |
 
 The first three have fewer runs than the rule of three asks, for want of cores. Their counts are exact: a rekey polls its engines 6 times, from 8 without standbys and 10 with them. [Tests](../../crates/lab/sim/tests/scripted/wakings.rs) hold that.
 
 **Tidewater itself could not be compared.** Its 8 cores were shared with a run of CI. In turn, `673e356b`, `72a469a3` and the first again took 3.98, 3.93 and 5.37 cores, and missed 11,002, 932 and none of 48,000 rekeys.
+Nor could `four-cores`, which gave 6,886 and 5,916 rekeys a second before, and 4,996 and 8,485 after.
 
 **Answers.** After each poll the core [says](../../crates/site/core/src/machine/quiet_sync.rs) what the end of the commit in flight would cause. If that is only word to another machine, the disk's thread writes it to the connection once the sync has succeeded.
 Any turn first takes the answer back, so one that leaves is what a poll would have sent. It is queued under the same lock, which keeps a standby's messages in order. The simulator takes the same path.
