@@ -25,3 +25,33 @@ Tests that are new, or only gained cases, are left out.
 | L2410's test in `standbys/fire.rs` | It must pass | Stricter |
 | S3000's test in `recordings.rs` | It must pass, and also checks growth and a new copy | Stricter. A deletion below the limit is no longer checked there. |
 | `forwarding.golden` | A new field in the printed form | As strict. The bytes are the same. |
+
+## From `93bc404b` to `8ea8ea0a`
+
+Another model, which wrote none of these commits, read the changed checks and ran none of them. Tests that only ran beside 0.4.0 are left out, as are new tests and changes of type.
+
+### The remedies
+
+| Check | What changed | Verdict |
+|---|---|---|
+| P52's `no_spell_of_loss_at_a_standby_would_cost_a_rekey` | `open_bug` again, on up to 20,000 spells of 1 s | Restored: it must show. It bounds no rate, but the cap in `a_lossy_standby_never_takes_the_node` stands. |
+| P51's `a_lossy_active_machine_loses_it` | At most 8 misses in the six draws, where it was 12 | Restored, if 8 is the old build's count, as its comment says. The page records neither count, and still says 1.4 on average. |
+| P2040's `nor_would_it_whenever_it_began` | Misses and marks (P3302) must each show, within 499 starts | Restored as asked. Neither has a bound on its rate. The first start must still have neither. |
+| `an_heir_gives_its_first_key_after_six_round_trips` | Four takeovers in a row, with and without a token | Restored, with the same limits for each. The lines are slow only during a takeover, and P3511's own test has them slow for longer. |
+| `strike()` in `standbys/pads.rs` | It runs both workloads | Restored |
+
+### Other changes
+
+| Check | What changed | Verdict |
+|---|---|---|
+| `an_old_disk_leaves_it_to_the_source_to_record_a_revoked_key` | The source must record `unknown`, where it was `expired` | Right, and stricter. The old disk might have delivered that key (W2310). It still needs one ending, at the source, and now also forbids an `unknown` for the key that was read. |
+| `take_over_during_a_batch` | The cut-off machine's call has no token | As strict on which keys both machines take, and the planted bug must still be caught. With a token the trail would now be empty, and the check vacuous. Nothing in it covers a batch with a token any more, and it does not assert that `taken` has any key. |
+| K3220's and K2407's tests | They must pass, in more cases | Stricter |
+| W2310's script | Deleted for `delivery/forgotten.rs` | The script held on the fix, by its author's word. No test then ran it on real processes. [W3552](../bugs/W3552.md)'s script does so for a remainder. |
+| L2311's script | Deleted for `audit/lost_disks.rs` | Stricter: real processes, both events, both orders, and an old disk |
+| `a_token_takes_two_more_trips` | One more trip, and the old cost until `finalise` | Stricter. Both costs are exact. |
+| The order's model | It has deeds that pass through the standby, and a token's commit waits for that | It explores the new route, with the same properties. The wait is a rule of the product, taken from `commit_order`. |
+| `strike()` in P2430's script | A new `after_s`, for P3420 | The same for the earlier cases, where it is 0 |
+| Two unit tests in `key_service/shedding.rs` | Deleted with `gather` and `pressure` | What they tested is gone. The bound in `throttle.rs` replaces it. |
+| The dial hint's unit test | 200 callers for `hint`, and 2,000 for each count of cores | As strict. The hint was meant to change with the cores. |
+| `recorder.golden`, `messages.golden` | New fields in the printed form | As strict. The old messages' bytes are the same. |
