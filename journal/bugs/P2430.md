@@ -23,7 +23,7 @@
 
 That was at 4,700 rekeys a second, with a core for each machine and a peak near 6,800. The host had a load of over 100, and the fixed build had debug assertions. So only the pauses' gain shows through the noise.
 
-**What is left.** An heir has no keys for its first 100 ms or so ([P2431](P2431.md)). It then works off that backlog with 30% of a core, and sheds some of it.
+**What is left.** An heir now [starts with bound keys](../decisions/earmarked-keys.md), but a busy machine is given up on only after 95 to 115 ms. Its heir then works off that backlog with 30% of a core. On a shared host, runs still missed from none to thousands.
 
 **Cost.** Comparisons take longer at a busy site.
 

@@ -42,6 +42,6 @@ The host was quieter after the first two rows, and its noise is as large as the 
 
 **Cost.** A busy machine's death is found after about 95 ms again, not 70. A conditional try's own 200 ms begin after it has been held.
 
-**Fix to try.** Let the line tell a backlog that is draining from a standing queue, and give an heir bound keys ([P2431](P2431.md)).
+**Since then** an heir [starts with bound keys](../decisions/earmarked-keys.md), and admission has been rewritten. In one run with both, at 6,000 a second, stalls of 30, 60, 100 and 150 ms missed 0, 35, 0 and 53. The smaller script still missed 2,873, on cores that builds shared.
 
 **Tests.** `a_busy_machine_that_stalls_for_85_ms_keeps_its_role` in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, and `a_standby_takes_a_silent_partners_calls_only_if_it_takes_over` in `crates/site/node/src/engine/partner.rs`. `a_stall_of_150_ms` in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py` shows the rest, by timing. It is smaller than the find: one stall, with 1,000 pairs on two shared cores.

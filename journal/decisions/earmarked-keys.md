@@ -64,12 +64,27 @@ The source of a near stock earmarks all but its next 0.1 s of ready keys. The li
 | | Ready keys that outlast a crash, of 34 | 0 | At least 31 |
 | A stock that is near again withdraws its pledge | P2431's script, four pauses over 10 ms lines. They took 279 to 288 ms before earmarks. | 151, 279, 182, 267 ms | 155, 162, 155, 162 |
 | Chores wait for the first backlog | Deeds sent to the recorder in an heir's first 500 ms, in virtual time | 2,583 | 151 |
-| Loading during the silence | From giving up to being active, after a pause | 10 to 25 ms | 7 to 8 in three traces, and 25 in two on a busier host |
+| Loading during the silence | From giving up to being active, after a pause | 10, 10 and 14 ms | 7 to 11 in four traces, and 20 to 25 in three on a busier host. A profile shows up to 40 ms of loading moved into the silence. |
 | The partner's socket closes first | From a kill until the standby gives up, six kills each | 33, 46, 78, 60, 60, 54 ms | 37, 39, 16, 30, 35, 63 |
 | No loading during a copy | The copy after a pause, six each | 517, 323, 196, 258, 246, 567 ms | 193, 193, 153, 217, 211, 276 |
 | Callers redial sooner with more cores | Missed of 66,000, with two cores and a second kill 3 s after the restart | 597, 381, 528 | 299, 288, 0 |
 
 With a switch for each of the first changes, twelve runs at 4,550 a second missed 0 to 1,397, in no order: the host's noise hid them all.
+
+## Together
+
+[`takeover_at_peak.py`](../measurements/takeover_at_peak.py) ran on eight cores of a host with a load of 60 to 100. The first rows alternate, at 4,480 rekeys a second, which is 70% of the old build's peak. The new build also has the standby's one word. Each cell is the rekeys missed, of 116,493.
+
+| | Before | After |
+|---|---|---|
+| A kill and a pause of each site | 12; 0; 6,485 | 70; 0; 77 |
+| Of those, in the pause of the masters' machine: the longest wait, ms | 177; 131; 154 | 117; 104; 181 |
+| Stalls of 30, 60, 100 and 150 ms | 378; 0; 0 | 88; **5,329**; 8 |
+
+The two runs that missed thousands did so at their last fault, and in the one that was read the waits were already long before it. So these show no sure gain, and do not rule out a loss after stalls.
+
+A later build, with that day's other changes, ran once at 70% of its own peak of 8,578. Of 156,129 rekeys, the stalls missed 88, two hung disks 1,069, and the kills and pauses **21,984**. In that last run the site was overloaded before two of the faults began, and the generator fell 131 ms behind. No call hung, and no key was wrong.
+So **under 1% at 70% is not shown,** and half of the peak was not run on that build. Both need a quiet host.
 
 ## Wrong guesses
 
