@@ -191,10 +191,6 @@ impl Facts {
         self.withheld.front().map_or(u64::MAX, |first| first.commit)
     }
 
-    pub fn awaits_receipt_of(&self, commit: u64) -> bool {
-        self.withheld.back().is_some_and(|last| (last.commit, last.level) == (commit, Level::Received))
-    }
-
     /// How many of the first withheld a standby may pass on, once it has been sent the commits up to this one.
     fn passable(&self, sent: u64) -> usize {
         self.withheld.iter().take_while(|it| it.commit <= sent && it.level == Level::Received).count()

@@ -2,7 +2,7 @@
 
 use keybraid_bugs::open_bug;
 use keybraid_core::wire::{AFTER_0_5, MachineMessage, Packet};
-use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, SECOND, Side};
+use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, RequestId, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Noise, Request, Which};
 
 use crate::net::*;
@@ -127,6 +127,39 @@ fn a_standby_that_cannot_reach_the_recorder_costs_few_calls_any_time_and_none_it
     net.restart(&[A], DiskFate::Empty);
     net.end(cut);
     retry_within(&mut net, 10 * SECOND, &with_token(201), &keys);
+}
+
+/// W3530. The standby is cut off from the recorder, and its report comes at about the end of the wait for that.
+/// Both disks are lost just after the reply.
+fn ask_with_late_report(hold_up: impl Fn(&mut Net, &Pair) -> RequestId) {
+    let (mut net, call) = (recorded(), with_token(1));
+    net.rekey(&Pair::a_to_b());
+    let cut = net.begin(Fault::Cut(A, Cut::OtherNodes).at(Which::Standby));
+    let asking = hold_up(&mut net, &call);
+    let keys = net.finish_asking(&call, asking).unwrap().unwrap();
+    net.restart(&[A], DiskFate::Empty);
+    net.end(cut);
+    retry_within(&mut net, 10 * SECOND, &call, &keys);
+}
+
+#[test]
+fn nor_does_a_reply_leave_ahead_of_its_deed_if_the_sites_disks_are_slow() {
+    ask_with_late_report(|net, call| {
+        for side in [Side::First, Side::Second] {
+            net.begin(Fault::SlowDisk { node: A, sync_time: 65 * MILLISECOND }.at(Which::Side(side)));
+        }
+        net.begin_asking(call)
+    });
+}
+
+#[test]
+fn or_if_the_standby_stalls() {
+    ask_with_late_report(|net, call| {
+        let (pause, asking) = (net.begin(Fault::Pause(A).at(Which::Standby)), net.begin_asking(call));
+        net.wait(45 * MILLISECOND);
+        net.end(pause);
+        asking
+    });
 }
 
 #[test]

@@ -10,7 +10,7 @@
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// After an overdue answer, entries go directly for the first of these times. It doubles up to the second while the standby
-/// passes no answer back, so one stall costs little, and so does a standby that cannot reach the recorder.
+/// passes no answer back in time, so one stall costs little, and so does a standby that cannot reach the recorder.
 const CLOSED_FOR: [Micros; 2] = [100 * MILLISECOND, 10 * SECOND];
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ impl Route {
         self.is_open = is_possible && now >= self.closed_until;
     }
 
-    pub fn is_open(&self) -> bool {
+    pub(super) fn is_open(&self) -> bool {
         self.is_open
     }
 
@@ -46,12 +46,35 @@ impl Route {
         self.last_taken.take().is_some()
     }
 
+    /// One that comes after it was overdue says nothing for the route.
     pub(super) fn on_answer(&mut self) {
-        (self.closed_until, self.closed_for) = (0, 0);
+        if self.last_taken.is_some() {
+            self.closed_for = 0;
+        }
     }
 
     pub(super) fn on_overdue(&mut self, now: Micros) {
         self.closed_for = (2 * self.closed_for).clamp(CLOSED_FOR[0], CLOSED_FOR[1]);
         (self.closed_until, self.last_taken) = (now + self.closed_for, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_closes_for_ever_longer_until_an_answer_is_in_time() {
+        let mut route = Route::default();
+        let miss = |route: &mut Route| {
+            route.on_taken(1);
+            route.on_overdue(0);
+            route.on_answer();
+            route.closed_until / MILLISECOND
+        };
+        assert_eq!([miss(&mut route), miss(&mut route), miss(&mut route)], [100, 200, 400]);
+        route.on_taken(2);
+        route.on_answer();
+        assert_eq!(miss(&mut route), 100);
     }
 }
