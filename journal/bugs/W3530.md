@@ -12,6 +12,10 @@
 
 **Cause,** by reading. While the route was open, the standby was not asked for a receipt, so its sync stood for one. Only then did `Session::ask_if_overdue` start its clock, and the deed went directly 20 ms later. But `Recorder::fall_back_on_standby` counts its 60 ms from the start of the commit, so they could be over before that.
 
-**Fix.** [W3301](W3301.md)'s fix, `1ba94035`, asks for a receipt of each commit with a new token, so the deed goes directly 20 ms after that. On `2a86b54e` the retry got the same key in all of 16 tries, and in 10 more with syncs of 30 to 85 ms. Nothing else asks for that receipt.
+**Fix.** [W3301](W3301.md)'s fix, `1ba94035`, asks for a receipt of each commit with a new token, so the deed goes directly 20 ms after that. On `2a86b54e` the retry got the same key in all of 16 tries, and in 10 more with syncs of 30 to 85 ms.
 
-**Test.** `bugs/cases/w3530_deed_waits_on_a_standbys_cut_line.py`.
+That did not cover a standby that stalls for 45 ms, or a wrap with no token. So whenever the machine stops waiting for the recorder, it now first sends directly whatever may be stuck at the standby, and every commit with deeds asks for a receipt as it did in 0.5.0.
+
+**Cost.** That receipt, which is one small message.
+
+**Tests.** `bugs/cases/w3530_deed_waits_on_a_standbys_cut_line.py`, and in `crates/lab/sim/tests/scripted/round_trips.rs` `nor_does_a_reply_leave_ahead_of_its_deed_if_the_sites_disks_are_slow` and `or_if_the_standby_stalls`. The last fails with only the receipt.
