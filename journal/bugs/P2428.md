@@ -1,6 +1,6 @@
 # P2428: far past capacity, refusals take the machine from callers that ignore its hints
 
-**Known issue.** At twice its capacity, a site serves a tenth to a half of that capacity to callers that ignore `Keybraid-Pause-Ms`, and at five times next to nothing but critical pairs. With standbys, our own clients can fare as badly, and critical calls can be refused.
+**Known issue.** At twice its capacity, a site serves about 40% of that capacity in time to callers that ignore `Keybraid-Pause-Ms` and retry at once, and at five times little but critical pairs. With standbys on the same cores, our own clients can get a third to two thirds, and a few critical calls can be refused.
 
 **Found by** `bench overload`. A model that studied overload traced it.
 
@@ -32,8 +32,11 @@ The nodes had two cores, on a host whose speed drifted twofold. The fourth row i
 | Also putting `overloaded` to the other machine only once it has lasted 1 s | 5.4% and 4.9% |
 | Also a pause that rises a third as fast | 0.6% and 5.9% |
 | [A bound on the calls in progress](../unfinished/P2428-bound-calls-in-progress.patch), in place of a share refused at random | In the study, no more was served, and it refused calls below capacity. Not mended. |
-| [Refusing a repeated request before it is parsed](../unfinished/P2428-refuse-before-parsing.patch), which builds on that bound | In the study, 9% more was served. |
 
-Both patches are for release 0.5.0. Refusals that cost only their 16 µs would allow about 63% at twice capacity, by the sum above.
+That patch is for release 0.5.0.
 
-**Test.** `refusals_take_the_machine` in `bugs/cases/p2428_far_past_capacity.py`.
+**Fixed further** by [cheaper refusals and a bound on the admitted rate](../decisions/cheap-refusals.md), which has the later figures. Retrying callers went from 9% of capacity to 43%. A refusal still costs 1.5 times what the kernel and TLS need.
+
+**Cost.** A caller that retries in spite of a pause waits up to 160 ms for each refusal, and can go 15 s without a key while the overload lasts.
+
+**Test.** `refusals_take_the_machine` in `bugs/cases/p2428_far_past_capacity.py`. The tests in `throttle.rs` and `insistence.rs`, in `crates/site/node/src/key_service`, hold what is fixed.

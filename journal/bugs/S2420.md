@@ -8,4 +8,6 @@
 
 **Cause.** Refusals alone need more CPU than there is, and callers that meet 50 ms of silence ask the other machine too. [P2428](P2428.md) has the sum, and what was tried.
 
+**Since [the bound on admissions](../decisions/cheap-refusals.md#what-stands-in-the-way),** from none to 4.1% of calls were late at twice capacity, where 5.5% were beside it. The traced ones came mostly in the peak's first half second. The script still had 30%.
+
 **Test.** `with_standbys_calls_go_unanswered` in `bugs/cases/p2428_far_past_capacity.py`. It shows the late calls, and not the hung ones, which [S11](S11.md)'s does.

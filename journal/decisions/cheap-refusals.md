@@ -29,15 +29,26 @@ With a refusal at a share `ρ` of a rekey, twice the capacity leaves `(1 − 2ρ
 
 | Change | Gain |
 |---|---|
-| A connection keeps its look-ups, a repeated call is refused unparsed, and no request polls for its connection's eviction | The table above. They were not timed apart. SERVED_GAIN |
+| A connection keeps its look-ups, a repeated call is refused unparsed, and no request polls for its connection's eviction | The table above. They were not timed apart. **Served calls gained nothing measurable** with 256 pairs on four cores, where all is in the cache: 124, 127 and 162 µs a rekey against 130, 123 and 116, and 575 against 574 in a profile counted by the core's time. |
 | A token bucket in place of a random share | Plain callers at twice capacity: 42% before and 63% after, one run each, with the cheaper refusals in both. Their last miss came 1.0 s after the peak, and then 0.0 s. |
 | Callers that retry in spite of a pause are held, and served last | Retrying callers, switched in one build: 1,489 a second in time without and 4,728 with. Calls fell from 454,000 to 302,000. |
 | No conditional tries for 2 s after a pause, a pause from the first refusal, a standby that refuses second tries, and [P3390](../bugs/P3390.md) | Not timed apart. Conditional tries had taken 25% to 39% of both cores whenever the queue passed 50 ms. |
-| Large calls give way while urgent ones are slow | See [P410](../bugs/P410.md) |
 
 ## All together
 
-RESULTS
+Each cell is one run, with the share of capacity that was served in time. The new build also has other work of the same day, and the last column has earlier builds of this design.
+
+| Load | Before | After | Earlier builds |
+|---|---|---|---|
+| Twice capacity, our clients | 74% | 107% | 79%, with 19 critical rekeys refused |
+| Plain callers | 73% | 70% | 63% |
+| Retrying callers | 9%, with 42% of calls over 200 ms and 355 hung | 43%, with none over 200 ms | 33% |
+| Our clients, with standbys | 47%, with 5.5% over 200 ms | 62% with 2.1%; **32% with 4.1%** and 13 critical rekeys refused | 83% with none; 61% with 3.1% |
+| Five times, our clients | Not run | 99%, with none over 200 ms | |
+| 80% of capacity: missed a second | 3,707 | 0 | |
+| A closed loop with standbys, a second | 2,099; 6,286 | 6,614; 10,966; 11,345 | |
+MORE_ROWS
+Without standbys no call took over 200 ms in the new build. No role changed in any run. Tidewater and a quarter of the CPU were not run.
 
 ## The design
 
@@ -57,6 +68,7 @@ The price is that such a pair can go that long without a key, where it used to g
 | [Prefetching](cheap-refusals-prefetch.patch) each called connection's task | 191 against 184 in the table above |
 | A usual rate that is the mean of admissions | It fell to a fifth during a peak's first half second, and the cores then idled |
 | Bringing the bound into force for a long wait at the slaves' node | One stall there made a closed loop refuse for good: 9,500 to 10,400 served, against 9,100 and 12,000 |
+| [One large call for each destination](../unfinished/P410-large-calls-give-way.patch) while urgent calls are slow | A quarter fewer critical misses in [P410](../bugs/P410.md), which stays. Not kept. |
 | Gathering admitted calls for 10 ms | 4,707 served against 4,458, with more of them late. It was deleted. |
 
 I had guessed that look-ups were a third of a refusal, as an earlier profile suggested. They were a seventh.

@@ -1,5 +1,7 @@
 # Past a machine's capacity
 
+[A later design](cheap-refusals.md) replaced the share, the pressure and the gathering that are described here.
+
 ## The problem
 
 At `7c3bf81` a busy machine stopped serving. Four nodes on two cores managed 19,500 rekeys/s in a closed loop. Offered twice that by 6,000 pairs, they served 3% of it
