@@ -95,7 +95,7 @@ async fn a_conditional_try_that_is_declined_is_no_answer() {
 
 /// P2428.
 #[tokio::test]
-async fn a_site_that_has_asked_for_a_pause_is_spared_conditional_tries() {
+async fn a_site_that_has_asked_for_a_pause_is_spared_the_first_conditional_try() {
     let tries = Arc::new(AtomicUsize::new(0));
     let counted = tries.clone();
     let (mut site, _) = site(move |_, is_conditional| {
@@ -111,8 +111,8 @@ async fn a_site_that_has_asked_for_a_pause_is_spared_conditional_tries() {
     for _ in 0..10 {
         assert_eq!(status(&mut site).await, 503);
     }
-    // A stall of seconds can let the pause's effect lapse for one call.
-    assert!(tries.load(Relaxed) <= 4, "it made {tries:?} conditional tries");
+    // Otherwise each call but the first would make two. P3571: with none, a takeover would wait for the longest patience.
+    assert!((1..=13).contains(&tries.load(Relaxed)), "it made {tries:?} conditional tries");
 }
 
 /// P2433.

@@ -18,7 +18,7 @@ use crate::refused::{Asker, Cause};
 /// The status lists a pair for far longer than this after a refusal.
 const LIST_EVERY: Duration = Duration::from_secs(1);
 
-/// A connection that has been open this long without a key is its caller's spare one. A call on it at a standby is a
+/// A connection that has been open this long without a request is its caller's spare one. A call on it at a standby is a
 /// second try, and while the active machine has such a queue, the first is still in that.
 const SPARE_AFTER: Duration = Duration::from_secs(1);
 const SECOND_TRIES_FROM: Duration = Duration::from_millis(35);
@@ -53,8 +53,10 @@ pub(super) struct Excess {
     pub may_pause: bool,
     /// The request has been let through the throttles.
     has_passed: bool,
-    /// When the connection was opened, until it has been given a key.
+    /// When the connection was opened, until it has had a request other than a conditional try.
     unused_since: Option<Instant>,
+    /// The request is the first on a spare connection.
+    is_spare: bool,
     last: Option<LastCall>,
     insistence: Insistence,
 }
@@ -64,12 +66,12 @@ impl Excess {
         Self { unused_since: Some(Instant::now()), ..Self::default() }
     }
 
-    pub fn on_served(&mut self) {
-        self.unused_since = None;
-    }
-
-    fn is_spare(&self) -> bool {
-        self.unused_since.is_some_and(|since| since.elapsed() >= SPARE_AFTER)
+    fn begin(&mut self, digest: Option<u64>, came: Instant) {
+        let repeats = std::mem::replace(&mut self.digest, digest) == digest && digest.is_some();
+        (self.lot, self.may_pause, self.has_passed) = (None, false, false);
+        self.insistence.on_request(came, repeats);
+        self.is_spare =
+            self.unused_since.take_if(|_| digest.is_some()).is_some_and(|at| came >= at + SPARE_AFTER);
     }
 
     pub fn forget_call(&mut self) {
@@ -89,8 +91,7 @@ impl KeyService {
     /// Begins a request, and refuses it if it repeats the last and is to be shed.
     pub(super) fn sheds_repeat(&self, excess: &mut Excess, digest: Option<u64>, turn: &Turn) -> bool {
         let now = Instant::now();
-        (excess.digest, excess.lot, excess.may_pause, excess.has_passed) = (digest, None, false, false);
-        excess.insistence.on_request(now - turn.waited);
+        excess.begin(digest, now - turn.waited);
         let last = excess.last.as_ref().filter(|last| Some(last.digest) == digest);
         let Some(terms) = last.map(|last| last.terms) else { return false };
         if !self.is_shed(excess, terms, turn) {
@@ -152,7 +153,7 @@ impl KeyService {
             return is_late;
         }
         let is_second_try =
-            at_partner >= SECOND_TRIES_FROM && excess.is_spare() && self.engine.partner.is_standby();
+            at_partner >= SECOND_TRIES_FROM && excess.is_spare && self.engine.partner.is_standby();
         let claim = Claim { is_bulk: priority == Priority::Bulk, insists: excess.insistence.is_on(), work };
         let queues = [
             Queue { node: own, wait: (expected + behind).max(at_partner), in_line: expected },
@@ -172,5 +173,33 @@ impl KeyService {
         if !excess.insistence.is_on() {
             self.pause.on_refusal();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// P3570.
+    #[test]
+    fn a_call_for_another_pair_is_no_retry() {
+        for (next, insists) in [(1, true), (2, false)] {
+            let (mut excess, now) = (Excess::new(), Instant::now());
+            excess.begin(Some(1), now);
+            excess.insistence.on_refusal(now, Duration::from_secs(1), false);
+            excess.begin(Some(next), now);
+            assert_eq!(excess.insistence.is_on(), insists);
+        }
+    }
+
+    /// P3572.
+    #[test]
+    fn only_a_connections_first_request_can_be_taken_for_a_second_try() {
+        let (mut excess, later) = (Excess::new(), Instant::now() + SPARE_AFTER);
+        let are_spare = [None, Some(1), Some(1)].map(|digest| {
+            excess.begin(digest, later);
+            excess.is_spare
+        });
+        assert_eq!(are_spare, [false, true, false]);
     }
 }

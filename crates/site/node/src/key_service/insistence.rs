@@ -30,9 +30,10 @@ pub(super) struct Insistence {
 }
 
 impl Insistence {
-    pub fn on_request(&mut self, came: Instant) {
+    /// Only one that `repeats` the last can insist, since a pause is for one pair.
+    pub fn on_request(&mut self, came: Instant, repeats: bool) {
         self.came = Some(came);
-        let insists = self.awaited_until.take().is_some_and(|until| came < until);
+        let insists = self.awaited_until.take().is_some_and(|until| repeats && came < until);
         let ends = || self.ends.unwrap_or_else(|| came + Duration::from_millis(rand::random_range(LASTS_MS)));
         self.ends = insists.then(ends).filter(|ends| came < *ends);
     }
@@ -68,7 +69,7 @@ mod tests {
     fn holds_ms(pause_ms: u64, away_ms: u64, calls: usize) -> Vec<u64> {
         let (mut insistence, mut came) = (Insistence::default(), Instant::now());
         let call = |_| {
-            insistence.on_request(came);
+            insistence.on_request(came, true);
             let left = insistence.on_refusal(came, Duration::from_millis(pause_ms), false).unwrap_or(came);
             let held = left - std::mem::replace(&mut came, left + Duration::from_millis(away_ms));
             held.as_millis() as u64

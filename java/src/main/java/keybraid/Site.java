@@ -53,7 +53,7 @@ final class Site {
 
     private long patience;
     private long patienceEnds = System.nanoTime();
-    /** The site has asked for a pause, so until then it is spared conditional tries. */
+    /** The site has asked for a pause, so until then it is spared the first conditional try. */
     private long busyUntil = System.nanoTime();
 
     private long nextDoubt = System.nanoTime();
@@ -86,8 +86,9 @@ final class Site {
         spare.keepWarm();
         var rules = new Race.Rules(wait, this::suffices, Site::limit, RANK);
         var race = Race.start(answer, () -> spare.ask(attempt), rules);
-        ASK_IF_SILENT_AFTER.stream().filter(after -> after < wait).forEach(after -> race.unlessOverWithin(after, () -> {
-            if (!isBusy && spare.hasIdleConnection()) {
+        var ifSilentAfter = ASK_IF_SILENT_AFTER.stream().skip(isBusy ? 1 : 0);
+        ifSilentAfter.filter(after -> after < wait).forEach(after -> race.unlessOverWithin(after, () -> {
+            if (spare.hasIdleConnection()) {
                 race.tryOther(() -> spare.ask(attempt.ifPartnerSilent()));
             }
         }));
