@@ -32,7 +32,7 @@ With a refusal at a share `ρ` of a rekey, twice the capacity leaves `(1 − 2ρ
 | A connection keeps its look-ups, a repeated call is refused unparsed, and no request polls for its connection's eviction | The table above. They were not timed apart. **Served calls gained nothing measurable** with 256 pairs on four cores, where all is in the cache: 124, 127 and 162 µs a rekey against 130, 123 and 116, and 575 against 574 in a profile counted by the core's time. |
 | A token bucket in place of a random share | Plain callers at twice capacity: 42% before and 63% after, one run each, with the cheaper refusals in both. Their last miss came 1.0 s after the peak, and then 0.0 s. |
 | Callers that retry in spite of a pause are held, and served last | Retrying callers, switched in one build: 1,489 a second in time without and 4,728 with. Calls fell from 454,000 to 302,000. |
-| No conditional tries for 2 s after a pause, a pause from the first refusal, a standby that refuses second tries, and [P3390](../bugs/P3390.md) | Not timed apart. Conditional tries had taken 25% to 39% of both cores whenever the queue passed 50 ms. |
+| No conditional tries for 2 s after a pause (since eased to one), a pause from the first refusal, a standby that refuses second tries, and [P3390](../bugs/P3390.md) | Not timed apart. Conditional tries had taken 25% to 39% of both cores whenever the queue passed 50 ms. |
 
 ## All together
 
@@ -47,8 +47,11 @@ Each cell is one run, with the share of capacity that was served in time. The ne
 | Five times, our clients | Not run | 99%, with none over 200 ms | |
 | 80% of capacity: missed a second | 3,707 | 0 | |
 | A closed loop with standbys, a second | 2,099; 6,286 | 6,614; 10,966; 11,345 | |
-MORE_ROWS
-Without standbys no call took over 200 ms in the new build. No role changed in any run. Tidewater and a quarter of the CPU were not run.
+| With standbys and tokens, on cores that other programs shared | 83%, with 0.9% over 200 ms | **36%, with 4.8%** and 103 critical rekeys refused | |
+| Plain callers with standbys there, 4,000 pairs | 30%, with 20% over 200 ms | 30%, with **29%** | |
+
+The nodes had only 1.0 to 1.4 cores in the last two rows, and the next run was served in full at the same load. They need repeating on a quiet host. All of these runs precede the fixes of [P3570](../bugs/P3570.md), [P3571](../bugs/P3571.md) and [P3572](../bugs/P3572.md).
+Without standbys no call took over 200 ms in the "After" runs. No role changed in any run. Tidewater and a quarter of the CPU were not run.
 
 ## The design
 
@@ -56,7 +59,7 @@ Without standbys no call took over 200 ms in the new build. No role changed in a
 
 **The bound** is a token bucket for this node, and one for each node of its slaves. Its rate is the usual one times `65 / (queue + 40)`, in milliseconds, and the usual one follows that over 0.3 s. Bulk calls need a half full bucket, large and insistent ones any token, and small normal ones may overdraw it. With an empty queue the rate is four times the usual, so refusals end with the overload.
 
-**Insistent callers.** With a share refused at random, every retrying pair is a second behind, so nothing is served in time. WeChat's DAGOR sheds by user for the same reason. Here a connection that asks again within 50 ms of being told to pause goes last until it is served, for 5 to 15 s.
+**Insistent callers.** With a share refused at random, every retrying pair is a second behind, so nothing is served in time. WeChat's DAGOR sheds by user for the same reason. Here a connection that repeats its call within 50 ms of being told to pause goes last until it is served, for 5 to 15 s.
 The price is that such a pair can go that long without a key, where it used to get one late now and then. Peaks longer than that, in which pairs take turns and each return costs about six late rekeys, were not measured.
 
 ## What failed
