@@ -1,7 +1,7 @@
 """Entries stay until the trail's size is passed, and the oldest go first (docs/storage.md#retention).
 
 East's trail is full, and its recorder's goes further back. CI has no release 0.5.0, so the network only starts with
-its formats. The control does not finalise.
+its formats.
 """
 
 import json
@@ -14,8 +14,9 @@ MESH = "west-north north-east west-south south-east north-south west-fifth fifth
 SHAPE = Shape({"west": ["alice"], "east": ["bob"], "north": (), "south": (), "fifth": ()}, links(MESH, 8000))
 
 
-@bug("L3553", "open", "newest start is gone", seconds=60)
-def after_finalise(control: bool) -> Faults:
+@bug("L3553", "fixed", seconds=100)
+def after_finalise() -> Faults:
+    """Then east loses its note of how late its trail is whole, and so compares all time."""
     with bundle(SHAPE) as net:
         set_table(net.dir / "nodes/east/node.toml", "audit", megabytes=1)
         network = json.loads((net.dir / "map.json").read_text())
@@ -37,7 +38,15 @@ def after_finalise(control: bool) -> Faults:
 
         first, has_start = export()
         stage(first > 0 and has_start, "the trail is not full, or lacks the start")
-        if not control:
-            net.must("finalise")
-        if within(40, lambda: (found := export())[0] > first and not found[1]):
-            yield f"the newest start is gone, and the trail begins at entry {export()[0]}, where it began at {first}"
+
+        def watch(when: str) -> Faults:
+            if within(40, lambda: (found := export())[0] > first and not found[1]):
+                yield f"{when} the newest start is gone, and the trail begins at entry {export()[0]}, not {first}"
+
+        net.must("finalise")
+        yield from watch("after finalise")
+        net.kill("east")
+        (net["east"].data / "trail-copies.json").unlink()
+        net.start("east")
+        net.settle()
+        yield from watch("after comparing all time")

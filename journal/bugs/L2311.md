@@ -10,7 +10,7 @@
 
 **Fix** (`crates/site/node/src/recopy/`). The machine that may have lost entries fetches them, on a connection of its own. It asks its node's witnesses, present and former, for that node's entries, and each node that it is a witness of for that node's own. It keeps those that no third machine has, as copies, so an entry is on two disks again and seldom on more.
 
-No start knows that its disk is the last, since a rollback of under 4 s can go unseen. So a file beside the trail says how late it is whole, and every start compares the time since. A new or old disk compares all time. So does the first run after `finalise`, which mends what earlier losses left on one disk.
+No start knows that its disk is the last, since a rollback of under 4 s can go unseen. So a file beside the trail says how late it is whole, and every start compares the time since. A new or old disk compares all time. The first run after `finalise` did too, which caused [L3553](L3553.md).
 
 | Option | Why not |
 |---|---|

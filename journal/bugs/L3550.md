@@ -1,6 +1,6 @@
 # L3550: a revoked slave's `delivered` is not copied again after a lost disk
 
-**Known issue.** If a slave is revoked, its node and that node's recorder can take its `delivered` entries by losing a disk each, however far apart.
+If a slave is revoked, its node and that node's recorder can take its `delivered` entries by losing a disk each, however far apart.
 
 **Found by** a model testing the fix of [L2311](L2311.md), on 9e154a56. Release 0.5.0 copies nothing again.
 
@@ -14,6 +14,8 @@
 
 **Cause.** A copy does not say which node it came from. `may_have_recorded` in `recopy/giving.rs` goes by the slave's enrolment or its moves, and a revoked slave that never moved has neither. By reading, one that is enrolled again at another node fares the same.
 
-**A fix to try.** Go by the last node of the entry's paths too, or by where the revoked name lived.
+**Fix.** It goes by the name's last home, which the directory keeps for a revoked name too. Enrolling it again elsewhere adds that home to its stays.
 
-**Test.** `of_a_revoked_slave` in `bugs/cases/l3550_entries_that_are_not_copied_again.py`.
+**Cost.** None.
+
+**Test.** `a_revoked_slaves_entry_is_copied_again` in `crates/keybraid/tests/processes/audit/lost_disks.rs`. It replaces the script.

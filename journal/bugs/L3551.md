@@ -1,6 +1,6 @@
 # L3551: audit entries stay on one disk once a dead recorder is retired, or a dead standby removed
 
-**Known issue.** Only a machine that starts fetches entries again. If the one with the second copy never returns, the next lost disk takes them, however much later.
+Only a machine that starts fetches entries again. If the one with the second copy never returns, the next lost disk takes them, however much later.
 
 **Found by** a model testing the fix of [L2311](L2311.md), on 9e154a56. Release 0.5.0 copies nothing again.
 
@@ -14,6 +14,10 @@
 
 **Cause.** `Recopy::keep_whole` adds a period to compare only at a start, or when its own disk is old. Nothing adds one when a machine leaves the map. `look_up` also gives no originals while a node has a standby, so no witness ever had those.
 
-**A fix to try.** When a witness or a standby of a node leaves, have that node's remaining witnesses compare all time, within [L3553](L3553.md)'s bound.
+**Fix.** A machine notes which witnesses and standbys are gone, of each node that it is a witness of. When another goes, or has gone while it was down, it compares all time with that node.
 
-**Tests.** `after_a_dead_recorder_is_retired` and the next, in `bugs/cases/l3550_entries_that_are_not_copied_again.py`.
+**Cost.** Each remaining witness reads that node's whole trail, at up to 2 Mbit/s. Two that do so at once may both keep an entry. What they take is out of order, with the cost that [L3553](L3553.md) describes.
+
+**Limits,** by reading. A witness asks 2 s after it hears of the change. A node that has not heard by then gives no originals, if it still counts on its standby, and nothing to a new witness. A retired node's own entries stay on its recorder alone. One that was already gone at `finalise` is not made up for.
+
+**Tests.** The two whose names end in `is_retired` and `is_removed`, in `crates/keybraid/tests/processes/audit/lost_disks.rs`. They replace the scripts.

@@ -1,6 +1,6 @@
 # L3553: `finalise` turns a full audit trail over many times, which erases its starts and gaps
 
-**Known issue.** A machine with a full trail fetches entries that its retention has dropped, and rewrites the whole trail again and again to make room. Its records of starts, stops and gaps are lost, however new, and exports can fail meanwhile.
+A machine with a full trail fetches entries that its retention has dropped, and rewrites the whole trail again and again to make room. Its records of starts, stops and gaps are lost, however new, and exports can fail meanwhile.
 
 **Found by** a model testing the fix of [L2311](L2311.md), on 9e154a56. It came with that fix, and is in no release.
 
@@ -21,6 +21,12 @@
 
 **Cause.** The first run after `finalise` compares all time, and takes whatever it and the third machines lack. Those old entries go at the chain's end. To drop them, `Head::trim` must store every later entry again (`audit/later.rs`), and `can_move` leaves out starts, stops and gaps. The next pages begin that anew.
 
-**A fix to try.** A trail that has dropped entries asks for none older than its oldest. One that fills while it copies should stop, so copy the newest first.
+**Fix.** A machine that sees `finalise` while it runs compares only the time since. And a trail that is full when it begins to copy takes no entry older than its oldest block, which it looks up again for each page.
+
+That bound alone would not do for plain use. A witness with room would take the entries that a recorder has dropped, and turn over once it filled.
+
+**Cost.** `finalise` no longer mends what earlier losses left on one disk.
+
+**Limits,** by reading. After a lost disk, a retired witness or a removed standby, fetched entries are still out of order, as a partner's refill is. When the size limit reaches them, later entries are stored again without their starts, stops and gaps, and that may happen more than once. A trail that fills while it copies goes on, since the latest entries come last. Copying the newest first was not tried.
 
 **Test.** `bugs/cases/l3553_copying_again_turns_a_full_trail_over.py`.

@@ -471,14 +471,18 @@ impl Loaded {
         self.folder.text(self.path_of(file)).ok().filter(|text| sha256_hex(text) == digest)
     }
 
-    /// The other nodes that this one is or has been a witness of, or may be since their settings are not signed. It reads
-    /// the disk.
-    pub fn ever_witnessed(&self) -> Vec<NodeId> {
+    /// The other nodes that this one is or has been a witness of, or may be since their settings are not signed. Each has
+    /// those of its witnesses that are gone, or may be, and itself if its standby has been removed. It reads the disk.
+    pub fn ever_witnessed(&self) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
         let records = self.folder.reader(self.path_of(SharedFile::Records), 0);
         let records = io::BufReader::new(records.unwrap_or_else(|_| Box::new(io::empty())));
         let mut all = witness_lists(records, &self.ids);
-        all.retain(|_, lists| lists.is_empty() || lists.iter().flatten().any(|it| *it == self.core.id));
-        all.into_keys().filter(|node| *node != self.core.id).collect()
+        let may_list =
+            |lists: &[Vec<NodeId>], node| lists.is_empty() || lists.iter().flatten().any(|it| *it == node);
+        all.retain(|node, lists| *node != self.core.id && may_list(lists, self.core.id));
+        let gone = |lists| self.machines.gone.iter().copied().filter(move |it| may_list(lists, *it));
+        let alone = |node| self.core.topology.removed_standbys.contains(&node).then_some(node);
+        all.iter().map(|(node, lists)| (*node, gone(lists).chain(alone(*node)).collect())).collect()
     }
 
     /// This node's present and former witnesses.

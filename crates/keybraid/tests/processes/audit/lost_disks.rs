@@ -28,6 +28,19 @@ async fn is_on_two_disks(fleet: &Fleet, key: &Key, event: &str, home: &str) -> &
     .await
 }
 
+/// What it has noted of its comparisons.
+fn noted(fleet: &Fleet, machine: &str) -> Value {
+    let text = fs::read(fleet.folder(machine).join("data/trail-copies.json")).unwrap_or_default();
+    serde_json::from_slice(&text).unwrap_or_default()
+}
+
+/// No comparison that a start began can take an entry after this.
+async fn have_compared(fleet: &Fleet) {
+    for machine in MACHINES {
+        until("it has compared its trail", async || noted(fleet, machine)["periods"] == json!([])).await;
+    }
+}
+
 async fn rekey(fleet: &Fleet) -> Key {
     let mut pair = Pair::enrolled(&fleet.dir, "alice", "bob");
     let (key, _) = pair.issue().await;
@@ -91,11 +104,49 @@ async fn no_disk_takes_an_entry_that_two_others_have() {
     let restarted_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     for machine in [bystander, recorder] {
         let has_compared = async || {
-            let noted = fs::read(fleet.folder(machine).join("data/trail-copies.json")).unwrap_or_default();
-            let noted: Value = serde_json::from_slice(&noted).unwrap_or_default();
+            let noted = noted(&fleet, machine);
             noted["periods"] == json!([]) && noted["whole_until_ms"].as_u64() > Some(restarted_ms)
         };
         until("it has compared its trail", has_compared).await;
     }
     assert_eq!(holders(&fleet, &key, "issued"), before);
+}
+
+/// L3550.
+#[tokio::test]
+async fn a_revoked_slaves_entry_is_copied_again() {
+    let mut fleet = Fleet::start(SMALL).await;
+    let key = rekey(&fleet).await;
+    is_on_two_disks(&fleet, &key, "delivered", "east").await;
+    for change in ["revoke bob", "enrol bob --node west"] {
+        fleet.admin(change).succeeds();
+        lose_disk(&mut fleet, "east", None).await;
+        is_on_two_disks(&fleet, &key, "delivered", "east").await;
+    }
+}
+
+/// L3551.
+#[tokio::test]
+async fn an_entry_gets_its_second_disk_again_when_its_recorder_is_retired() {
+    let mut fleet = Fleet::start(SMALL).await;
+    have_compared(&fleet).await;
+    let key = rekey(&fleet).await;
+    let recorder = is_on_two_disks(&fleet, &key, "delivered", "east").await;
+    // Her node may be the recorder.
+    fleet.admin("revoke alice").succeeds();
+    fleet.kill(&[recorder]);
+    fleet.admin(&format!("retire-node {recorder} --force")).succeeds();
+    assert_ne!(is_on_two_disks(&fleet, &key, "delivered", "east").await, recorder);
+}
+
+/// L3551.
+#[tokio::test]
+async fn an_entry_gets_its_second_disk_again_when_its_standby_is_removed() {
+    let mut fleet = Fleet::start(&SMALL.replace("apps = [\"bob", "standby = true, apps = [\"bob")).await;
+    fleet.admin("hand-over east --to east").succeeds();
+    have_compared(&fleet).await;
+    let key = rekey(&fleet).await;
+    fleet.kill(&["east.standby"]);
+    fleet.admin("remove-standby east --force").succeeds();
+    is_on_two_disks(&fleet, &key, "delivered", "east").await;
 }

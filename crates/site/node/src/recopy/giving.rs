@@ -74,12 +74,12 @@ fn look_up(
     }
 }
 
-/// A copy does not say which node it came from. That is one at which its caller has lived.
+/// A copy does not say which node it came from. That is one at which its caller has lived, revoked since or not.
 fn may_have_recorded(config: &Loaded, node: NodeId, event: AuditEvent, copy: &AuditEntry) -> bool {
     if event == AuditEvent::Issued {
         return copy.id.origin().is_some_and(|(source, _)| source == node);
     }
     let history = config.core.moves.of(&copy.slave);
-    config.directory.find(&copy.slave).is_some_and(|it| it.node == node)
+    config.directory.last_home(&copy.slave) == Some(node)
         || history.is_some_and(|it| it.home == node || it.earlier.iter().any(|stay| stay.node == node))
 }

@@ -2,7 +2,8 @@
 //!
 //! No start knows that its disk is the last. So a machine notes how late its trail is whole, and each run compares the time
 //! since then, or all time if its disk is new or old. It asks its node's witnesses for that node's entries, and each node
-//! that it is a witness of for that node's own. It keeps, as copies, those that no third machine has.
+//! that it is a witness of for that node's own. It keeps, as copies, those that no third machine has. When a node's
+//! standby or one of its witnesses is gone for good, its remaining witnesses compare all time with it.
 //!
 //! This has connections of its own, at a low rate, and the engine has no part in it.
 
@@ -10,6 +11,7 @@ mod giving;
 mod line;
 mod owed;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
 use futures_util::FutureExt;
+use keybraid_config::Loaded;
 use keybraid_core::wire::AFTER_0_5;
 use keybraid_core::{AuditEntry, MachineId, NodeId};
 use keybraid_store::AuditReader;
@@ -68,18 +71,27 @@ impl Recopy {
     }
 
     async fn keep_whole(mut self, data: Arc<Path>) -> Result<()> {
+        let is_just_finalised = !self.config.borrow().formats.allows(AFTER_0_5);
         self.config.wait_for(|config| config.formats.allows(AFTER_0_5)).await?;
         let began_ms = unix_ms();
         sleep(BEGINS_AFTER).await;
-        let owed = Arc::new(spawn_blocking(move || Owed::read(&data, began_ms)).await?);
+        let owed = Arc::new(spawn_blocking(move || Owed::read(&data, began_ms, is_just_finalised)).await?);
+        let (mut config, mut was_old) = (self.config.clone(), false);
         loop {
-            let is_old = self.audit.is_rolled_back();
-            if is_old {
+            let (is_old, gone) = (self.audit.is_rolled_back(), departed(&config.borrow()));
+            if is_old && !was_old {
                 owed.add_all_time(unix_ms());
             }
+            was_old = is_old;
+            let has_gone = async { config.wait_for(|it| departed(it) != gone).await.map(drop) };
             tokio::select! {
                 () = self.take_all(&owed).then(|()| std::future::pending()) => {}
                 () = self.keep_noting(&owed, is_old) => {}
+                changed = has_gone => {
+                    changed?;
+                    // The other nodes hear of it meanwhile, and send it no more entries.
+                    sleep(BEGINS_AFTER).await;
+                }
             }
         }
     }
@@ -99,8 +111,10 @@ impl Recopy {
         let (config, mut pause) = (self.config.borrow().clone(), RETRY_AFTER[0]);
         let witnessed =
             spawn_blocking(move || config.ever_witnessed()).await.expect("reading does not panic");
+        let nodes = Vec::from_iter(witnessed.keys().copied());
+        owed.add_for_gone(&witnessed, &self.sources(&nodes), unix_ms());
         loop {
-            let due = owed.still_due(&self.sources(&witnessed));
+            let due = owed.still_due(&self.sources(&nodes));
             if due.is_empty() {
                 return tracing::info!("the audit trail has been compared with those that keep copies of it");
             }
@@ -134,7 +148,10 @@ impl Recopy {
     async fn take(&self, Source { machine, of }: Source, time_ms: Range<u64>) -> Result<()> {
         let config = self.config.borrow().clone();
         let (mut line, mut next, mut added) = (Line::dial(config.clone(), machine).await?, Some(0), 0);
-        let mut thirds = None;
+        // A full trail takes no entry that retention has dropped or would, since that would push out later ones. One that
+        // fills meanwhile goes on, since the latest entries come last.
+        let (mut thirds, full_since_ms) = (None, self.full_since_ms().await?);
+        let time_ms = time_ms.start.max(full_since_ms.unwrap_or(0)).min(time_ms.end)..time_ms.end;
         while let Some(from) = next {
             let began = Instant::now();
             let question = Question::Entries { of, time_ms: time_ms.clone(), from, now_ms: unix_ms() };
@@ -159,6 +176,10 @@ impl Recopy {
                     _ => thirds.retain(|it| *it != third),
                 }
             }
+            if full_since_ms.is_some() {
+                let since_ms = self.full_since_ms().await?.unwrap_or(0);
+                entries.retain(|entry| entry.unix_ms >= since_ms);
+            }
             added += entries.len();
             let audit = self.audit.clone();
             spawn_blocking(move || audit.add_as_copies(entries)).await??;
@@ -176,6 +197,11 @@ impl Recopy {
         Ok(())
     }
 
+    async fn full_since_ms(&self) -> Result<Option<u64>> {
+        let (audit, megabytes) = (self.audit.clone(), self.config.borrow().settings.audit.megabytes);
+        Ok(spawn_blocking(move || audit.full_since_ms(megabytes)).await??)
+    }
+
     async fn ask_third(&self, third: MachineId, entries: &[AuditEntry]) -> Result<Vec<bool>> {
         let config = self.config.borrow().clone();
         let mut line = Line::dial(config, third).await?;
@@ -184,6 +210,11 @@ impl Recopy {
             _ => bail!("it has answered another question"),
         }
     }
+}
+
+/// The nodes that are gone, and those whose standby is.
+fn departed(config: &Loaded) -> (Arc<BTreeSet<NodeId>>, Vec<NodeId>) {
+    (config.machines.gone.clone(), config.core.topology.removed_standbys.iter().copied().collect())
 }
 
 fn lacking(entries: Vec<AuditEntry>, has: &[bool]) -> Vec<AuditEntry> {

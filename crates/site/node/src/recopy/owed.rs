@@ -1,10 +1,11 @@
 //! The times for which this machine has yet to compare its trail with others'.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
+use keybraid_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Source;
@@ -27,6 +28,8 @@ struct Noted {
     /// But for the periods.
     whole_until_ms: u64,
     periods: Vec<Period>,
+    /// Each node with a witness of it that is gone, or with itself for its standby, if the periods allow for that.
+    gone: Option<BTreeSet<(NodeId, NodeId)>>,
 }
 
 pub struct Owed {
@@ -35,11 +38,12 @@ pub struct Owed {
 }
 
 impl Owed {
-    /// For a run that began then.
-    pub fn read(data: &Path, began_ms: u64) -> Self {
+    /// For a run that began then. Before `finalise` nothing is noted, so only after it does a missing file mean a new disk.
+    pub fn read(data: &Path, began_ms: u64, is_just_finalised: bool) -> Self {
         let path = data.join(FILE);
         let text = std::fs::read(&path).unwrap_or_default();
-        let mut noted: Noted = serde_json::from_slice(&text).unwrap_or_default();
+        let whole_until_ms = if is_just_finalised { began_ms } else { 0 };
+        let mut noted = serde_json::from_slice(&text).unwrap_or(Noted { whole_until_ms, ..Noted::default() });
         let mut time_ms = noted.whole_until_ms.min(began_ms).saturating_sub(SLACK_MS)..began_ms;
         if noted.periods.len() >= MOST_PERIODS {
             for Period { time_ms: other, .. } in noted.periods.drain(1..) {
@@ -53,6 +57,30 @@ impl Owed {
     /// An old disk may also lack older entries, which came late.
     pub fn add_all_time(&self, now_ms: u64) {
         self.noted().periods = vec![Period { time_ms: 0..now_ms, taken: BTreeSet::new() }];
+    }
+
+    /// A witness or a standby that has gone since the last call may have had the second copy of a node's entries of any time.
+    pub(super) fn add_for_gone(
+        &self,
+        witnessed: &BTreeMap<NodeId, BTreeSet<NodeId>>,
+        sources: &[Source],
+        now_ms: u64,
+    ) {
+        let Noted { periods, gone, .. } = &mut *self.noted();
+        let pairs = witnessed.iter().flat_map(|(node, gone)| gone.iter().map(|witness| (*node, *witness)));
+        let now = BTreeSet::from_iter(pairs);
+        let Some(before) = gone.replace(now.clone()) else { return };
+        let nodes = BTreeSet::from_iter(now.difference(&before).map(|(node, _)| *node));
+        if nodes.is_empty() {
+            return;
+        }
+        let place = periods.iter().position(|it| it.time_ms.start == 0).unwrap_or_else(|| {
+            periods.push(Period { time_ms: 0..0, taken: sources.iter().copied().collect() });
+            periods.len() - 1
+        });
+        let Period { time_ms, taken } = &mut periods[place];
+        time_ms.end = time_ms.end.max(now_ms);
+        taken.retain(|source| !nodes.contains(&source.of));
     }
 
     /// Forgets the periods for which all of these have been asked, and returns what is left to ask.

@@ -51,6 +51,17 @@ impl AuditReader {
         Ok(entries.iter().map(take_one).collect())
     }
 
+    /// The time after which retention has dropped nothing, if it is a size of `megabytes` that drops entries.
+    pub fn full_since_ms(&self, megabytes: u32) -> Result<Option<u64>, StoreError> {
+        let database = &self.0.fold()?.database;
+        let rows = database.trail();
+        let oldest = rows.holding(rows.head.start).map_err(StoreError::sqlite(&database.path))?;
+        // A trail that loses entries only by their age may have much room.
+        let is_half_used = |position| rows.head.bytes - position >= u64::from(megabytes) * 500_000;
+        let oldest = oldest.filter(|row| rows.head.start > 0 && is_half_used(row.position));
+        Ok(oldest.map(|row| row.max_ms.saturating_add(CLOCK_SLACK_MS)))
+    }
+
     /// No other node's entry is added as if it were this node's own.
     pub fn add_as_copies(&self, entries: Vec<AuditEntry>) -> Result<(), StoreError> {
         let copy = |entry: AuditEntry| Some(AuditEntry { event: as_copy(entry.event)?, ..entry });
