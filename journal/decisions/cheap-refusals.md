@@ -71,7 +71,6 @@ The price is that such a pair can go that long without a key, where it used to g
 | [Prefetching](cheap-refusals-prefetch.patch) each called connection's task | 191 against 184 in the table above |
 | A usual rate that is the mean of admissions | It fell to a fifth during a peak's first half second, and the cores then idled |
 | Bringing the bound into force for a long wait at the slaves' node | One stall there made a closed loop refuse for good: 9,500 to 10,400 served, against 9,100 and 12,000 |
-| [One large call for each destination](../unfinished/P410-large-calls-give-way.patch) while urgent calls are slow | A quarter fewer critical misses in [P410](../bugs/P410.md), which stays. Not kept. |
 | Gathering admitted calls for 10 ms | 4,707 served against 4,458, with more of them late. It was deleted. |
 
 I had guessed that look-ups were a third of a refusal, as an earlier profile suggested. They were a seventh.
