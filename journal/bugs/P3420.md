@@ -14,4 +14,4 @@
 
 **Fix to try.** Keep the ledger that it has, and load again only the pages that the copy changed. Or rest between steps while commits come, which would put off its cover.
 
-**Test.** `the_end_of_a_pause`, in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, by timing. It is smaller than the find: 1,000 pairs on two shared cores.
+**Tests.** `a_machine_that_comes_back_would_not_load_its_unchanged_keys_again` in `crates/lab/sim/tests/scripted/standbys/stalls.rs` shows the cause: with 12,800 keys it loads for 48 ms as a member, and for 4 with none. The misses show in `the_end_of_a_pause`, in `bugs/cases/p2430_faults_at_70_percent_of_the_peak.py`, by timing. That is smaller than the find: 1,000 pairs on two shared cores.

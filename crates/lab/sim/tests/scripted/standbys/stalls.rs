@@ -142,6 +142,33 @@ fn a_busy_machine_that_runs_late_would_be_replaced_as_soon_as_any() {
     open_bug("P2430", "it took", || assert!(took < 75 * MS, "it took {took} us"));
 }
 
+/// For how long replies wait for a standby that is back from a long pause, while it is still loading and so no cover.
+fn loads_as_a_member(mut net: Net) -> Micros {
+    let standby = net.world().resolve(A, Which::Standby);
+    let paused = net.begin(Fault::Pause(A).at(Which::Standby));
+    net.wait(2 * SECOND);
+    net.end(paused);
+    let mut loading = 0;
+    for _ in 0..2000 {
+        net.wait(MS);
+        let is_member = machine(&mut net, standby).role == Role::Standby;
+        loading = match (is_member, net.status(A).machine.covered) {
+            (true, true) => return loading,
+            (true, false) => loading + MS,
+            (false, _) => 0,
+        };
+    }
+    panic!("it is no cover");
+}
+
+#[test]
+fn a_machine_that_comes_back_would_not_load_its_unchanged_keys_again() {
+    let (mut net, _) = covered();
+    lay(&mut net, Place::Everywhere, 2.0);
+    let (few, many) = (loads_as_a_member(net), loads_as_a_member(with_backlog().0));
+    open_bug("P3420", "it loaded", || assert!(many < few + 5 * MS, "it loaded for {many} us, against {few}"));
+}
+
 /// All that is sent over these lines in the next 60 ms arrives at the end of that. Returns whether the site stayed covered.
 fn hold(net: &mut Net, place: &Place, pair: &Pair) -> bool {
     let mut is_covered = true;
