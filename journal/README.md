@@ -17,6 +17,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [quicker-takeover](decisions/quicker-takeover.md): where the time and the link key go in a change of role.
 - [takeover-with-a-backlog](decisions/takeover-with-a-backlog.md): a change of role while a million keys wait.
 - [takeover-at-the-peak](decisions/takeover-at-the-peak.md): each millisecond of a takeover at 70% of a site's peak rate.
+- [earmarked-keys](decisions/earmarked-keys.md): an heir that starts with bound keys, and where a takeover's time goes.
 - [pulse](decisions/pulse.md): telling a busy partner from a dead one.
 - [stalls-and-silence](decisions/stalls-and-silence.md): what a false alarm costs, and what was tried to make it cheap.
 - [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
@@ -37,6 +38,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [link-devices](decisions/link-devices.md): drawing from devices that disagree.
 - [outbox](decisions/outbox.md): each message waits for its commit, by its kind.
 - [commit-order](decisions/commit-order.md): one sync and one round trip for a call.
+- [round-trips](decisions/round-trips.md): from seven round trips in a rekey to five.
 - [late-marks](decisions/late-marks.md): marking a key that a retry may have fetched over one path.
 - [skip-terms](decisions/skip-terms.md): settling at enrolment whether a SKIP slave takes one path.
 - [full-links](decisions/full-links.md): what a link with a full reserve draws from its device.
@@ -83,6 +85,9 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [creeping-memory](decisions/creeping-memory.md): why a locked heap grows, and what stopping that costs.
 - [direct-calls](decisions/direct-calls.md): two compiler flags that save CPU, and why Tidewater missed rekeys at its start.
 - [engine-work](decisions/engine-work.md): less work for a hub's engine.
+- [work-for-each-rekey](decisions/work-for-each-rekey.md): what is left of that work, and what did not lessen it.
+- [wakings](decisions/wakings.md): what a quiet node's waking costs, and code on huge pages.
+- [profile-guided-build](decisions/profile-guided-build.md): the package's build, and each option's gain.
 - [shards](decisions/shards.md): a design for a hub on many cores, not built.
 - [audit-trail](decisions/audit-trail.md): a trail that outlives a node, and signed exports.
 
