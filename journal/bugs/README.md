@@ -108,6 +108,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2404](K2404.md) (**open**): a peer's key that comes to both of a gateway's machines at once can be collected under two tokens
 - [K2406](K2406.md): a key that had been read came again, marked
 - [K2407](K2407.md): a single-path key loses its mark if its pair's terms narrow, its source loses its disk and its destination's goes back
+- [K2409](K2409.md): nine fixes did not hold while 0.4.0 ran beside 0.5.0
 - [K2441](K2441.md) (**open**): each restart of the master's node starts a key's lifetime again
 - [K2443](K2443.md) (**limit**): key is used twice after a false `thaw`, or once snapshots of running processes are resumed
 - [K2445](K2445.md) (**open**): the directory keeps each mask in the clear although the machines use an HSM
@@ -133,7 +134,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3094](K3094.md): while a backlog is being erased, another pair's keys are served half a minute past their lifetime
 - [K3097](K3097.md): `replace` silently puts the storage key beside the data, although `node.toml` kept it on another device
 - [K3201](K3201.md): after a site is lost with no recovery, a key that was read there under a token can go to another call
-- [K3220](K3220.md) (**open**): the last keys of a backlog between sites can be collected past their lifetime
+- [K3220](K3220.md): the last keys of a backlog between sites can be collected past their lifetime
 - [K3510](K3510.md): an heir issued earmarked keys that crossed a link which has just been retired
 
 ## Saved data is lost
@@ -323,7 +324,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L2125](L2125.md): after `finalise` and a move, a key from 0.4.0 was refused to a SKIP slave
 - [L2271](L2271.md) (**limit**): an imported key is lost with all disks of its gateway and its slave's node
 - [L2273](L2273.md) (**limit**): a link discards its reserve when its witnesses restart together
-- [L2311](L2311.md) (**open**): audit entries are lost if a node with no standby and its recorder each lose a disk, however far apart
+- [L2311](L2311.md): audit entries are lost if a node with no standby and its recorder each lose a disk, however far apart
 - [L2405](L2405.md): the test that a relayed key outlives a move and its gateway's disk failed once
 - [L2410](L2410.md): a key within a site that has no wrap yet gets none once its slave has moved
 - [L2411](L2411.md): a waiting key was missing from a copy of its node's files
@@ -343,6 +344,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3064](L3064.md): with real link devices, an apply from another directory still leaves a pod unable to start
 - [L3222](L3222.md): a key within a site that comes back to an old disk gets a lifetime that has since been lowered
 - [L3481](L3481.md) (**open**): an apply from a directory that lacks a pod's `gateway.toml` removes it from the pod
+- [L3550](L3550.md): a revoked slave's `delivered` is not copied again after a lost disk
+- [L3551](L3551.md): audit entries stay on one disk once a dead recorder is retired, or a dead standby removed
+- [L3553](L3553.md): `finalise` turns a full audit trail over many times, which erases its starts and gaps
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -691,7 +695,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2270](W2270.md) (**open**): after a lost machine or a move, `report`'s counts can be off by its `in_doubt`
 - [W2274](W2274.md): `doctor` passed rare long stalls, and failed frequent short ones
 - [W2280](W2280.md): a delta with nothing to save exits with 0 while a machine lacks the change
-- [W2310](W2310.md) (**open**): a collected key can be recorded as `expired` if its slave's node then loses its disk
+- [W2310](W2310.md): a collected key can be recorded as `expired` if its slave's node then loses its disk
 - [W2320](W2320.md): the search sent a moved slave's call to a copy whose daemon would not admit it
 - [W2321](W2321.md): after `move --stopped`, a retry gets new keys if the home's recorder has lost its disk
 - [W2400](W2400.md) (**open**): a retry gets new keys after several disks are lost at once
@@ -737,7 +741,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3098](W3098.md): in a second copy, `renew` of a machine whose key is in a token exits with 0 and renews nothing
 - [W3221](W3221.md): a machine can answer a call after it has been taken over from, if the call came before
 - [W3300](W3300.md) (**limit**): a machine that has been taken over from can still answer a call that was made before that
+- [W3301](W3301.md): a retry got an ID below the heir's, from the disk of a machine that had been taken over from
 - [W3483](W3483.md) (**open**): `tunnel --check` passes a value that strongSwan refuses
+- [W3530](W3530.md): with slow disks, a token's reply left before its deed if only the standby was cut off from the recorder
+- [W3552](W3552.md) (**open**): a collected key is still recorded as `expired` after a short rollback, if the recorder has restarted
 
 ## Replies that are lost
 
@@ -1168,6 +1175,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3096](P3096.md) (**open**): a full quota abroad is still called `peer_unreachable`, from the seventeenth refusal
 - [P3100](P3100.md): after lines have slowed for under a second, a gateway far below its capacity goes on refusing most calls
 - [P3200](P3200.md) (**open**): a retry away from its slave's home waits, if one keeper of a lost site's key never got its deposit
+- [P3302](P3302.md) (**open**): a cut that spreads from peer to peer can give a key one path although two are left
+- [P3390](P3390.md): the Rust client moves to the standby when that refuses its second try
+- [P3420](P3420.md) (**open**): at a busy site, a machine's return misses more rekeys than its loss
+- [P3511](P3511.md): a stock that was once far kept an old pledge, and its heir started with no key
+- [P3570](P3570.md): a master with many slaves is taken for one that ignores a pause
+- [P3571](P3571.md): a takeover just after an overload takes our clients half a second
+- [P3572](P3572.md): a standby refuses a caller that knows no other machine
 
 ## Checks that judge wrongly
 
