@@ -16,4 +16,4 @@
 
 **A fix to try.** A recorder that has not run since the disk's position answers with every serial.
 
-**Test.** `bugs/cases/w3552_expired_after_a_short_rollback.py`. It is marked by timing, since witnesses notice the rollback on a slow host.
+**Tests.** `nor_would_it_be_after_a_short_rollback_if_the_recorder_has_restarted` in `crates/lab/sim/tests/scripted/delivery/forgotten.rs` is expected to fail. So may `bugs/cases/w3552_expired_after_a_short_rollback.py`. It is marked by timing, since witnesses notice the rollback on a slow host.

@@ -58,6 +58,27 @@ fn a_key_that_a_lost_disk_delivered_is_not_recorded_as_expired() {
 }
 
 #[test]
+fn nor_would_it_be_after_a_short_rollback_if_the_recorder_has_restarted() {
+    let pair = Pair::a_to_b();
+    let (mut net, keys) = with_waiting_key(&pair);
+    let source = net.kill(A, DiskFate::Kept);
+    net.wait(3 * SECOND);
+    let disk = net.back_up();
+    net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().unwrap();
+    let recorder = net.recorder(B).unwrap();
+    let destination = net.kill(B, disk);
+    net.restart(&[recorder], DiskFate::Kept);
+    net.wait(SECOND);
+    [destination, source].into_iter().for_each(|outage| net.end(outage));
+    net.wait(45 * SECOND);
+    assert!(!net.disk_holds(A, keys.keys[0].1.expose()), "the key has not ended");
+    let is_expired = endings(&mut net).contains(&AuditEvent::Expired);
+    keybraid_bugs::open_bug("W3552", "is recorded as expired", || {
+        assert!(!is_expired, "the key is recorded as expired")
+    });
+}
+
+#[test]
 fn nor_is_it_once_its_source_has_lost_a_disk_too() {
     let (mut net, _) = collect_and_lose_the_disk(&Pair::a_to_b(), None);
     net.restart(&[A], DiskFate::Empty);
