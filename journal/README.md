@@ -71,6 +71,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [daemon](decisions/daemon.md): driving the core, and connecting ahead.
 - [http-and-certificates](decisions/http-and-certificates.md): the HTTP server, the client, and roles in certificates.
 - [overload](decisions/overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
+- [cheap-refusals](decisions/cheap-refusals.md): what a refusal costs, and a bound on the admitted rate.
 - [feedback-under-load](decisions/feedback-under-load.md): why a busy network stayed overloaded.
 - [gathering](decisions/gathering.md): sharing commits on an overloaded machine.
 - [overlapping-commits](decisions/overlapping-commits.md): rekeys in time on disks that take 70 ms.
@@ -174,6 +175,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [changed-checks-after-0.4.0](reviews/changed-checks-after-0.4.0.md): which checks changed, and which closed bugs have a narrower case.
 - [store-and-takeovers](reviews/store-and-takeovers.md): a model's fault check of the log records, takeovers and the upgrade.
 - [proxy](reviews/proxy.md): a model's review and trials of the proxy and the Java client.
+- [changed-checks-for-speed](reviews/changed-checks-for-speed.md): the checks that the work on speed after 0.5.0 changed.
 - [changed-checks-for-0.5.0](reviews/changed-checks-for-0.5.0.md): which checks changed with those, and which are looser.
 - [features-and-protocol-for-0.5.0](reviews/features-and-protocol-for-0.5.0.md): a model's trials of HSMs and diagnosis, and its recorded clients under faults.
 - [commit-order-and-hub](reviews/commit-order-and-hub.md): a model's reading of those changes, and of the last changed checks.

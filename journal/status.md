@@ -1,16 +1,15 @@
 # Status
 
-Where each issue stands after the first round of fixes since 0.5.0. All eight are open. The README lists every [known issue](../README.md#known-issues).
+Where each issue stands after a round of fixes and a round of work on speed since 0.5.0. All eight are open. The README lists every [known issue](../README.md#known-issues).
 
 ## First
 
-1. **[W3080](bugs/W3080.md): a retry can still get a second key,** after four faults with one bad disk. It is in 0.5.0 too, and has a fix to try.
-2. Other losses and wrong answers with no attempt yet: [L2311](bugs/L2311.md), [W2310](bugs/W2310.md), [L2410](bugs/L2410.md), [K2407](bugs/K2407.md), [K3201](bugs/K3201.md), [W2741](bugs/W2741.md) and [W2598](bugs/W2598.md). [S3000](bugs/S3000.md)'s page has a possible loss past 2 GiB of deposits, by reading.
-3. **[K3220](bugs/K3220.md) is new since 0.5.0.** It came with P2820's fix, which stays, since one backlog stopping other pairs was worse. Its own fix needs a new message.
-4. **[W2321](bugs/W2321.md)'s fix costs availability.** Testers found two cases where it stopped tokens needlessly, and an older script a third. Those are mended, and others are likely.
-5. **No tester has tried** the fixes of the HSM's calls or of slow devices, the undoing of P2435's regression, or most fixes of the testers' own finds.
+1. **[W3552](bugs/W3552.md):** a collected key can still be recorded as `expired`. Its page has a small fix, which nobody has tried.
+2. [W2598](bugs/W2598.md) has an argument that no fix is possible, and no attempt. [L3481](bugs/L3481.md), [A3482](bugs/A3482.md) and [W3483](bugs/W3483.md) were split from older pages, and have no attempt.
+3. **No tester has tried** the last fixes of [W3530](bugs/W3530.md), of P3570 to P3572, or of L3550, L3551 and L3553. Nor has one tried the profile-guided programs, K3201, K2407, L2410, W2741 or S3000 on real processes, the HSM's calls or slow devices.
+4. **[W2321](bugs/W2321.md)'s and [W3080](bugs/W3080.md)'s fixes cost availability.** Nineteen cases with witnesses down, restarted or emptied showed no needless refusal.
 
-No format has risen. Recorders keep one new fact ([S3221](bugs/S3221.md)). The store has one new record, which only a crash during a copy leaves ([S3090](bugs/S3090.md)).
+The protocol is now 7 and the store's format 8, behind the one gate `AFTER_0_5`. Neither may rise again before 0.6.0.
 
 ## Remainders with no test
 
@@ -18,27 +17,26 @@ Each is only described on its page, and still needs an expected failure and its 
 
 | Page | What is left |
 |---|---|
-| [W2321](bugs/W2321.md) | **A wrong answer:** after three faults, a retry gets an earlier try's keys. It is known by reading. |
+| [L3553](bugs/L3553.md) | **A loss,** by reading: entries that are fetched again can turn a full trail over, which erases its starts, stops and gaps |
+| [L2311](bugs/L2311.md), [L3551](bugs/L3551.md) | **Losses:** a second disk that goes before the copy has ended, which takes up to ten hours and which only the log reports; a witness that asks too early; a retired node's own entries |
+| [K3220](bugs/K3220.md) | Keys can be served late while their source is silent, or for 4 s after their destination starts |
+| [W2321](bugs/W2321.md) | Deeds that 0.5.0 made keep the wrong answer after three faults |
 | [P3022](bugs/P3022.md) | Beside a recovery node of 0.5.0, a good key can briefly get a final refusal |
-| [S3076](bugs/S3076.md), [S3077](bugs/S3077.md) | Narrow cases in which tokens are still refused |
-| [S3090](bugs/S3090.md) | A standby that crashed during a copy cannot go straight back to 0.5.0 |
-| [L3064](bugs/L3064.md) | An apply from another directory removes a pod's `gateway.toml` |
-| [P3062](bugs/P3062.md) | Java and Rust still judge some rare certificates differently |
-| [S3046](bugs/S3046.md) | `tunnel --check` passes a value that strongSwan refuses |
 | [W2400](bugs/W2400.md) | Only one of its nine seeds is a test, and 3301676383546 is not traced |
 
 ## What the checks lack
 
-- **Not every new test was seen to fail without its fix.** Among those are the tests of W2321, W2851, L2856, K2871, W3020, W3026, P2591, P2823, S2822, S2422, P2437, P2433, P2670, S3090, T2462, W2893, W2895 and W2896.
+- **Not every new test was seen to fail without its fix.** Among those are the tests of W2321, W2851, L2856, K2871, W3020, W3026, P2591, P2823, S2822, S2422, P2437, P2433, P2670, S3090, S3077, S3000, L2311, T2462, W2893, W2895 and W2896, and the node's tests of admission.
 - Most pages of the smaller fixes state no cost, and no fix's cost was benchmarked by itself.
-- A2402, L2405, L2411 and L2414 would not show, and have no test. K2409, P2429, P2436, S2419 and S2427 have no page.
-- **Fifteen scripts that go by timing showed their bugs in four runs of four,** so try each as one that must show: A2408, P2430, P2431, P2435, P2455, P2734, S2121, S2421, S2700, S3001, S3002, S3003, W2457, W2891 and W2892. W2892's had failed to once before. P2432's has never shown its bug.
+- A2402, L2405, L2411 and L2414 would not show, and have no test. P2429, P2436, S2419 and S2427 have no page.
+- **Fourteen scripts that go by timing showed their bugs in four runs of four,** so try each as one that must show: A2408, P2430, P2435, P2455, P2734, S2121, S2421, S2700, S3001, S3002, S3003, W2457, W2891 and W2892. W2892's had failed to once before. P2432's has never shown its bug.
 - A second model read each shortened check, and found no limit relaxed. Two cover less. The clients' suite counts conditional tries apart, with a cap of their own. The search no longer calls a copy for a slave that it would not admit, which only the first model confirmed of the daemon.
-- Some fixes make a promise weaker: a pair may hold four quotas, a batch's `dec_keys` may wait 100 ms on a full line, tokens may wait an hour after `--stopped`, and a master's extensions lost 23 bytes. W2878 was closed by correcting the manual.
+- [Other models reviewed](reviews/changed-checks-for-speed.md) the checks that the work on speed changed. The judge now lets a key be renumbered twice ([T3303](bugs/T3303.md)), and should also require that two runs did it. P51's test sits at 7 misses against a limit of 8, so a change of timing may fail it.
+- Some fixes make a promise weaker: a pair may hold four quotas, a batch's `dec_keys` may wait 100 ms on a full line, tokens may wait an hour after `--stopped`, and a master's extensions lost 23 bytes. W2878 and [W3300](bugs/W3300.md) were closed by correcting the manual. Huge pages cost the programs' address 9 of its 28 random bits.
 
 ## 80: losses and wrong answers
 
-Every bold bug is fixed, with a test. So are K2322, K2503, K2852, K2875, W2874 and W2763, and the new L3023, K3021, K3024, W3020 and W3026.
+Every bold bug is fixed, with a test. So are K2322, K2503, K2852, K2875, W2874 and W2763, W2741, L2410 and K2407, and the new L3023, K3021, K3024, K3201, K3220, W3020, W3026, W3080 and W3301.
 
 | Done when | State |
 |---|---|
@@ -46,7 +44,7 @@ Every bold bug is fixed, with a test. So are K2322, K2503, K2852, K2875, W2874 a
 | 2. The search catches each kind | In part. The order's model fetches by position. The scripted tests restore old disks in mid-call, but the search has not been widened. |
 | 3. One record of a key | Not begun. One test of revocation now serves ledgers, estates and deposits. |
 | 4. Each key's age | Not begun: K2531, K2403, K2441, K2532, K2853, K2857 and K2450 are open |
-| 5. Audit entries | Not begun |
+| 5. Audit entries | L2311 and W2310 are fixed, but for W3552 and the remainders above |
 | 6. The README's list | Not met |
 | 7. The main job | `drill steady` [missed nothing](measurements/fixes-beside-0.5.0.md) in three runs on 8 cores. It has not run with standbys. |
 
@@ -56,7 +54,7 @@ Every bold bug is fixed, and so are P2823, S2822, S2599, P2593, P2596, P2597, P2
 
 | Done when | State |
 |---|---|
-| 1. Each bug | The rest have expected failures. S3000 to S3003, S3078, S3091 and S3220 are new. |
+| 1. Each bug | The rest have expected failures. S3000 is fixed. S3001 to S3003, S3078, S3091, S3220 and S3480 are new. |
 | 2. Both searches require service | `Excuse::QuotaFull` is gone. The gateway's search still counts no quota. |
 | 3. A million keys | In virtual time, a bystander missed nothing through a revocation between sites, a lost disk and a new standby. An expiry ran with 307,200 and a move with 256,000. A real retirement was not tried. |
 | 4. Memory and disk | Not measured |
@@ -102,8 +100,8 @@ Not begun. Each bug has a page and an expected failure.
 
 | Step | State |
 |---|---|
-| 1. Testers, pages and expected failures | Eight testers ran. Seven found new bugs, and four found regressions in these fixes, which are mended but for K3220. T780 names 19 bugs whose tests go by timing, where it named one. |
-| 2. Fixtures, and the code for 0.4.0 | The fixtures of 0.5.0 are in. That code is not deleted. |
+| 1. Testers, pages and expected failures | Twelve testers have run, and eleven found new bugs. The four who tried the work on speed found five regressions (K3510, W3530, L3553, P3570 and P3571), which are mended. T780 names 19 bugs whose tests go by timing, where it named one. |
+| 2. Fixtures, and the code for 0.4.0 | The fixtures of 0.5.0 are in, and a peer before a finalised 0.5.0 is refused by name. `AFTER_0_4` is still in 22 files, and the four fetchers of deeds are not yet one. |
 | 3. Fresh seeds | None of 10,000 failed on `749389c6`, the last build. Of 10,000 others on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md). |
 | 4 and 5. Loose checks | [Listed](reviews/checks-to-restore.md), and not restored. [A model that wrote none](reviews/changed-checks-after-0.5.0.md) read the checks that changed. |
 | 6 to 10. The last check | Not due yet. Three upgrades from 0.5.0, back and up again under load, lost no key. |
