@@ -1215,3 +1215,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T2142](T2142.md): the judge took a destination for a holder of the master's token
 - [T2211](T2211.md): the search allowed nothing for a takeover in its minute of moving on
 - [T2462](T2462.md): `--trace` changed a third of simulated runs
+- [T3303](T3303.md): the judge took a key that two machines had both renumbered for one that was used twice
