@@ -46,7 +46,7 @@ def after_finalise() -> Faults:
         net.must("finalise")
         yield from watch("after finalise")
         net.kill("east")
-        (net["east"].data / "trail-copies.json").unlink()
+        (net["east"].data / "recopy.json").unlink()
         net.start("east")
         net.settle()
         yield from watch("after comparing all time")

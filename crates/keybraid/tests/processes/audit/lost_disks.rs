@@ -30,7 +30,7 @@ async fn is_on_two_disks(fleet: &Fleet, key: &Key, event: &str, home: &str) -> &
 
 /// What it has noted of its comparisons.
 fn noted(fleet: &Fleet, machine: &str) -> Value {
-    let text = fs::read(fleet.folder(machine).join("data/trail-copies.json")).unwrap_or_default();
+    let text = fs::read(fleet.folder(machine).join("data/recopy.json")).unwrap_or_default();
     serde_json::from_slice(&text).unwrap_or_default()
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Source;
 
 /// It is in the data folder, so that it is as old as the trail is. If it lags or is lost, more is compared.
-const FILE: &str = "trail-copies.json";
+const FILE: &str = "recopy.json";
 /// Entries reach the disk, and a recorder, later than their dates.
 const SLACK_MS: u64 = 5000;
 /// One for each start while some machine stays away. More are merged.
