@@ -1182,6 +1182,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3570](P3570.md): a master with many slaves is taken for one that ignores a pause
 - [P3571](P3571.md): a takeover just after an overload takes our clients half a second
 - [P3572](P3572.md): a standby refuses a caller that knows no other machine
+- [P3590](P3590.md) (**open**): on slow disks, a rekey can be missed just after both of its sites hand over
+- [P3591](P3591.md) (**open**): a node that is catching up over a lossy line can refuse a few milliseconds late
 
 ## Checks that judge wrongly
 
