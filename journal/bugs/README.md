@@ -1184,6 +1184,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3572](P3572.md): a standby refuses a caller that knows no other machine
 - [P3590](P3590.md) (**open**): on slow disks, a rekey can be missed just after both of its sites hand over
 - [P3591](P3591.md) (**open**): a node that is catching up over a lossy line can refuse a few milliseconds late
+- [P3592](P3592.md) (**open**): after many faults, a machine of a site with a standby can answer a few milliseconds late
 
 ## Checks that judge wrongly
 

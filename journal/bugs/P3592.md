@@ -1,0 +1,11 @@
+# P3592: after many faults, a machine of a site with a standby can answer a few milliseconds late
+
+**Known issue.** In one simulated run with areas, moves and overlapping faults, a machine took 208 ms to answer a call.
+
+**Found by** the fault search, on seed 9895696050296, one of 750 with areas.
+
+**Promise.** An answer within 200 ms.
+
+**Cause.** Not traced. The seed passes on 0.5.0, and fails from `749389c6`. Any change of timing redraws a seed, so it may be older.
+
+**Test.** `a_seed_of_p3592_still_answers_late` in `crates/lab/sim/tests/search.rs`.
