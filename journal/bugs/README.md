@@ -1009,6 +1009,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3220](S3220.md) (**open**): after a lost disk, keys are sent again at no more than 40 kB a second
 - [S3221](S3221.md): a new home that loses its disk doubts tokens that its own recorder has
 - [S3480](S3480.md) (**open**): after `move --stopped`, new tokens wait an hour if the site's recorder has only restarted
+- [S3593](S3593.md) (**open**): after every node is restored, a shielded pair that asks for batches can get only `shortage` for over 30 s
 
 ## Not served in 200 ms, or not refused at once
 
