@@ -63,23 +63,37 @@ Every bold bug is fixed, and so are P2823, S2822, S2599, P2593, P2596, P2597, P2
 
 ## 82: overload
 
-S2415, P460, P2670 and P2201 are fixed. P2428, S2420, S11, P3, P4, P410, P560 and P1265 are open, and `unfinished/` has two patches for P2428.
+S2415, P460, P2670, P2201 and P3390 are fixed. P2428, S2420, S11, P3, P4, P410, P560 and P1265 are open. [Refusals are cheaper, and the admitted rate is bounded](decisions/cheap-refusals.md). Figures here are single runs on a busy host.
 
 | Done when | State |
 |---|---|
-| 1. No hang in a reconnection | Met without standbys, though more rekeys fail at once instead. With them, some hundreds of calls still hang (S11). |
-| 2. Twice capacity | Our clients are served about twice as much. Other callers gain nothing. Not met. |
+| 1. No hang in a reconnection | Met without standbys, though more rekeys fail at once instead. With them, some calls still hang (S11). |
+| 2. Twice capacity | Without standbys: met for our clients and for callers that ignore hints, but those that retry get 43%. With standbys: not met. **The one run with standbys and tokens was worse than before, at 36% against 83%,** so repeat it first. |
+| 3. Five times | Our clients got 99% without standbys. A quarter of the CPU was not run. |
 | 5. A gateway | It serves about its capacity in time, on a busy host |
-| 3, 4, 6 and 7 | Not met, or not measured |
+| 4, 6 and 7 | Not met, or not measured |
+
+A refusal takes about 28 µs, where the aim was 16.
 
 ## 83: failover
 
-P2433, S2220 and P2437 are fixed. S2417 and S2416 are better, and still open: see [stalls and silence](decisions/stalls-and-silence.md). A quicker beat for busy machines made short stalls dear, and was undone. S2418, S2700, P2430, P2431, P2432, P2434 and P2435 are open.
-None of the five points is met. The heir's patches are in `unfinished/`, and have no model. The 1,000 nodes have not run.
+P2433, P2431, S2220 and P2437 are fixed. [An heir starts with bound keys](decisions/earmarked-keys.md), so its first key takes six round trips where it took twelve.
+S2416, S2417, S2418, S2700, P2430, P2432, P2434, P2435 and the new P3302, P3420 and P3590 are open. None of the five points is met.
+
+- The silent standby that keeps its right to take over now has a model, in `models/heirs.rs`, and is not built. It would have saved a site twice on separate machines.
+- One run at 70% of the peak missed 14% in kills and pauses, on a busy host. Stalls missed 88, 5,329 and 8 against 378, 0 and 0 before, so a regression is not ruled out. Half of the peak was not run.
+- The 1,000 nodes have not run.
 
 ## 84: speed
 
-Not begun. [The fixes cost nothing measurable](measurements/fixes-beside-0.5.0.md) in steady load. Takeovers' tails were longer, and one run of three missed 8 rekeys. That was before P2435's regression was undone, so measure it again.
+| Target | State |
+|---|---|
+| Simulated medians | [Met](decisions/round-trips.md): 11.0 ms without tokens, and 13.6 with them |
+| 1.5 times the limit on separate machines | [Missed](measurements/where-the-time-goes-after-0.5.0.md): 1.8 to 2.6, on starved hosts |
+| BENCH |
+| 20,000 fresh seeds | Eight failed on `de32b908`. Four were the judge's error ([T3303](bugs/T3303.md)), and pass now. P3590, P3591, P3592 and S3593 are untraced, lose nothing, and pass on 0.5.0. |
+
+Each change's own gain is in [round trips](decisions/round-trips.md), [wakings](decisions/wakings.md), [the work for each rekey](decisions/work-for-each-rekey.md) and [the build](decisions/profile-guided-build.md). Many rest on one or two runs, and the changes to refusals and second tries were not all timed apart.
 
 ## 85: supply
 
@@ -102,7 +116,7 @@ Not begun. Each bug has a page and an expected failure.
 |---|---|
 | 1. Testers, pages and expected failures | Twelve testers have run, and eleven found new bugs. The four who tried the work on speed found five regressions (K3510, W3530, L3553, P3570 and P3571), which are mended. T780 names 19 bugs whose tests go by timing, where it named one. |
 | 2. Fixtures, and the code for 0.4.0 | The fixtures of 0.5.0 are in, and a peer before a finalised 0.5.0 is refused by name. `AFTER_0_4` is still in 22 files, and the four fetchers of deeds are not yet one. |
-| 3. Fresh seeds | None of 10,000 failed on `749389c6`, the last build. Of 10,000 others on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md). |
+| 3. Fresh seeds | The latest 20,000 are under issue 84. None of 10,000 failed on `749389c6`. Of 10,000 others on `f24f8afc`, two failed. Both fail on 0.5.0 too, lose nothing, and are listed untraced under [S2424](bugs/S2424.md). |
 | 4 and 5. Loose checks | [Listed](reviews/checks-to-restore.md), and not restored. [A model that wrote none](reviews/changed-checks-after-0.5.0.md) read the checks that changed. |
 | 6 to 10. The last check | Not due yet. Three upgrades from 0.5.0, back and up again under load, lost no key. |
 

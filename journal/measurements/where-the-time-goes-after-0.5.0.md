@@ -91,7 +91,7 @@ None is new.
 
 | In the way | The measurement | What might remove it |
 |---|---|---|
-| Any of a rekey's five machines, or its generator, holds it up by stalling | Machines are three quarters idle, and half or more of typical rekeys met a late sleep. The simulator, with no stalls, [gives 1.24 times the limit](../decisions/round-trips.md). | Cores that no other guest takes. A rule of two disks in three would hide only the standbys' stalls. |
+| Any of a rekey's five machines, or its generator, holds it up by stalling | Machines are three quarters idle, and 45% to 78% of typical rekeys met a late sleep. The simulator, with no stalls, [gives 1.24 times the limit](../decisions/round-trips.md). | Cores that no other guest takes. A rule of two disks in three would hide only the standbys' stalls. |
 | A token's fifth trip, to the recorder | `enc_keys` waits 4 to 7 ms longer than `dec_keys` | [Not waiting for it](../decisions/round-trips.md), which narrows a promise |
 | The tunnel's CPU at a busy site | 0.8 cores, against the node's 0.7 | A real network |
 
