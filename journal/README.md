@@ -210,6 +210,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [fresh-seeds-after-0.4.0](measurements/fresh-seeds-after-0.4.0.md): which seeds ran on which build, and what failed.
 - [figures-before-0.5.0](measurements/figures-before-0.5.0.md): what the manual had for 0.3.0, 0.4.0 and later development builds.
 - [release-0.5.0](measurements/release-0.5.0.md): that release beside 0.4.0 and the baseline, with every run.
+- [speed-beside-0.5.0](measurements/speed-beside-0.5.0.md): the code's and the build's gains, and what got worse.
 - [where-the-time-goes-after-0.5.0](measurements/where-the-time-goes-after-0.5.0.md): Tidewater on 118 machines after the work on speed, beside 0.5.0.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Tidewater on 118 machines, beside their limit, and pushed until it breaks.
 - [fixes-beside-0.5.0](measurements/fixes-beside-0.5.0.md): steady load, takeovers and overload, before and after the next fixes.

@@ -4,6 +4,14 @@ Where each issue stands after a round of fixes and a round of work on speed sinc
 
 ## First
 
+**[The last benchmark](measurements/speed-beside-0.5.0.md) found three things worse than in 0.5.0,** too late to trace. None has a page or a test yet.
+
+- One of two quiet runs of `drill takeovers` missed 21,169 rekeys, and 379 calls hung. The other missed 643, and 0.5.0 missed 1,341 and 30.
+- `bench handshakes` served 0.42 of what 0.5.0 did, in both runs. It overloads both.
+- `bench overload` missed 143 critical rekeys in one run.
+
+Then:
+
 1. **[W3552](bugs/W3552.md):** a collected key can still be recorded as `expired`. Its page has a small fix, which nobody has tried.
 2. [W2598](bugs/W2598.md) has an argument that no fix is possible, and no attempt. [L3481](bugs/L3481.md), [A3482](bugs/A3482.md) and [W3483](bugs/W3483.md) were split from older pages, and have no attempt.
 3. **No tester has tried** the last fixes of [W3530](bugs/W3530.md), of P3570 to P3572, or of L3550, L3551 and L3553. Nor has one tried the profile-guided programs, K3201, K2407, L2410, W2741 or S3000 on real processes, the HSM's calls or slow devices.
@@ -63,12 +71,12 @@ Every bold bug is fixed, and so are P2823, S2822, S2599, P2593, P2596, P2597, P2
 
 ## 82: overload
 
-S2415, P460, P2670, P2201 and P3390 are fixed. P2428, S2420, S11, P3, P4, P410, P560 and P1265 are open. [Refusals are cheaper, and the admitted rate is bounded](decisions/cheap-refusals.md). Figures here are single runs on a busy host.
+S2415, P460, P2670, P2201 and P3390 are fixed. P2428, S2420, S11, P3, P4, P410, P560 and P1265 are open. [Refusals are cheaper, and the admitted rate is bounded](decisions/cheap-refusals.md). The last benchmark served 67% and 80% at twice capacity, or 56% and 57% with standbys. The figures below are single runs on a busy host.
 
 | Done when | State |
 |---|---|
 | 1. No hang in a reconnection | Met without standbys, though more rekeys fail at once instead. With them, some calls still hang (S11). |
-| 2. Twice capacity | Without standbys: met for our clients and for callers that ignore hints, but those that retry get 43%. With standbys: not met. **The one run with standbys and tokens was worse than before, at 36% against 83%,** so repeat it first. |
+| 2. Twice capacity | Not met. Without standbys, callers that ignore hints get 63% to 70%, and those that retry 43%. **The one run with standbys and tokens was worse than before, at 36% against 83%,** so repeat it first. |
 | 3. Five times | Our clients got 99% without standbys. A quarter of the CPU was not run. |
 | 5. A gateway | It serves about its capacity in time, on a busy host |
 | 4, 6 and 7 | Not met, or not measured |
@@ -81,7 +89,7 @@ P2433, P2431, S2220 and P2437 are fixed. [An heir starts with bound keys](decisi
 S2416, S2417, S2418, S2700, P2430, P2432, P2434, P2435 and the new P3302, P3420 and P3590 are open. None of the five points is met.
 
 - The silent standby that keeps its right to take over now has a model, in `models/heirs.rs`, and is not built. It would have saved a site twice on separate machines.
-- One run at 70% of the peak missed 14% in kills and pauses, on a busy host. Stalls missed 88, 5,329 and 8 against 378, 0 and 0 before, so a regression is not ruled out. Half of the peak was not run.
+- At 70% of the peak, kills and pauses missed 1,285 and 4 rekeys on a quiet host, where 0.5.0 missed 13,188 and 7,567. One run on a busy host missed 14%. Stalls missed 88, 5,329 and 8 against 378, 0 and 0 before, so a regression is not ruled out. Half of the peak was not run.
 - The 1,000 nodes have not run.
 
 ## 84: speed
@@ -90,7 +98,9 @@ S2416, S2417, S2418, S2700, P2430, P2432, P2434, P2435 and the new P3302, P3420 
 |---|---|
 | Simulated medians | [Met](decisions/round-trips.md): 11.0 ms without tokens, and 13.6 with them |
 | 1.5 times the limit on separate machines | [Missed](measurements/where-the-time-goes-after-0.5.0.md): 1.8 to 2.6, on starved hosts |
-| BENCH |
+| 0.7 of Tidewater's CPU | [Missed narrowly](measurements/speed-beside-0.5.0.md): 0.71 in the package, with or without standbys. The code alone gives 0.98 and 0.93. |
+| 1.4 times `four-cores` | Missed: 1.29 and 1.33 in the package. The code alone gives 1.04 and 1.16. |
+| No other case slower | Missed: `handshakes` gives 0.42, and `slow-sync` takes 5% more CPU. Without standbys only the package is as quick as 0.4.0. |
 | 20,000 fresh seeds | Eight failed on `de32b908`. Four were the judge's error ([T3303](bugs/T3303.md)), and pass now. P3590, P3591, P3592 and S3593 are untraced, lose nothing, and pass on 0.5.0. |
 
 Each change's own gain is in [round trips](decisions/round-trips.md), [wakings](decisions/wakings.md), [the work for each rekey](decisions/work-for-each-rekey.md) and [the build](decisions/profile-guided-build.md). Many rest on one or two runs, and the changes to refusals and second tries were not all timed apart.
