@@ -40,6 +40,8 @@ Each is only described on its page, and still needs an expected failure and its 
 - **Fourteen scripts that go by timing showed their bugs in four runs of four,** so try each as one that must show: A2408, P2430, P2435, P2455, P2734, S2121, S2421, S2700, S3001, S3002, S3003, W2457, W2891 and W2892. W2892's had failed to once before. P2432's has never shown its bug.
 - A second model read each shortened check, and found no limit relaxed. Two cover less. The clients' suite counts conditional tries apart, with a cap of their own. The search no longer calls a copy for a slave that it would not admit, which only the first model confirmed of the daemon.
 - [Other models reviewed](reviews/changed-checks-for-speed.md) the checks that the work on speed changed. The judge now lets a key be renumbered twice ([T3303](bugs/T3303.md)), and should also require that two runs did it. P51's test sits at 7 misses against a limit of 8, so a change of timing may fail it.
+- Two tests of 0.4.0's gate were deleted from `many_leftovers.rs`, one of them L1703's, and no review covers that. The review names neither `rolling.rs` nor `damage.rs`, which changed with the formats. `shedding.rs` is slightly looser.
+- **The rules past capacity are new costs, and close no issue.** Normal calls may wait 150 ms where they waited 130. A caller that retries despite a pause has its refusals held up to 160 ms, and can go 15 s without a key. A standby refuses second tries while its partner has a queue.
 - Some fixes make a promise weaker: a pair may hold four quotas, a batch's `dec_keys` may wait 100 ms on a full line, tokens may wait an hour after `--stopped`, and a master's extensions lost 23 bytes. W2878 and [W3300](bugs/W3300.md) were closed by correcting the manual. Huge pages cost the programs' address 9 of its 28 random bits.
 
 ## 80: losses and wrong answers
