@@ -106,3 +106,10 @@ The run cost 122 core-hours.
 | `bundle`, 5,000 nodes | 49 s | The same |
 | `status`, after the long run | 5.1 s and 1,891 lines, with three connections to most machines | One connection to each, made on every core. Not timed again. On 5,000 nodes of which none answers, it takes 4.7 s and about 100 lines. |
 | `audit query` | One machine after another | 256 at a time. Not timed. |
+
+## Again, after 0.5.0
+
+**The question.** [S2300](../bugs/S2300.md) and [P2437](../bugs/P2437.md) were mended on one machine. At 1,000 nodes, is every change now saved, does no call hang, are takeovers within a tenth of the kills, and are under 0.1% of local rekeys missed?
+The network needs about 200 cores and 170 GB, so it still does not fit on one machine, and fewer than sixty hosts of 8 cores were too few in the trial.
+
+A first short run looks for what is left, in time to mend it. A second, after the changes to takeovers, runs beside 0.5.0 on the same machines.
