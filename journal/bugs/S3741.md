@@ -1,0 +1,23 @@
+# S3741: a link stays dry for hours if its far device drops a backlog and answers 503 or an empty batch
+
+**Known issue.** No fix has landed. The fix of [L2590](L2590.md) brought it, so it was in no release.
+
+**Found by** a model testing link devices.
+
+**Promise.** B11, and DEV2 for the empty batch. DEV5 promises to cope only with a 4xx, but release 0.5.0 copes with these too.
+
+**Takes** one ordinary fault: the far device loses its store, as in a restart, while the near one has a backlog.
+
+**Steps.** A link of 20 kbit/s has 5,000 keys in its near device that the far one lacks. The far one answers for those with 503, or with 200 and no keys. Its status and all later keys are good.
+
+**Expected.** The link gets past the backlog, as it does within 12 s if the answer is 400.
+
+**Got.** It lost two blocks, and then tried about every 3 s with the least that makes a block. It kept no key in the 56 s that I watched, and the pair got `shortage`. At that pace the backlog lasts for hours. `no-key` is raised.
+
+**How often.** 2 of 2 for each answer. Release 0.5.0 was back within 16 s. The control, with 400, holds.
+
+**Cause** (read; the pace fits). `Device::fetch` in `crates/site/device/src/device.rs` gives `FetchFailure::Other` for both answers. `Window::on_failed` then narrows the link to one key, and nothing but `Lacking` starts a flush. Release 0.5.0 got past by drawing and dropping whole blocks.
+
+**Fix.** Perhaps ask for the status, as for a 401: a device that serves that, and goes on refusing keys, lacks them. [L3742](L3742.md) is the opposite mistake.
+
+**Test.** `bugs/cases/s3741_dropped_backlog_is_tried_key_by_key.py`.
