@@ -2,7 +2,18 @@
 
 from pathlib import Path
 
-from bugs.rig import Faults, Net, bug, deploy, must, run, scratch, small, stage, wait_for
+from bugs.rig import (
+    Faults,
+    Net,
+    bug,
+    deploy,
+    must,
+    run,
+    scratch,
+    small,
+    stage,
+    wait_for,
+)
 
 SHIM = """
 #include <errno.h>
