@@ -62,11 +62,6 @@ def modest_pairs_with_large_keys(control: bool) -> Faults:
         yield f"{unserved(modest)} of {len(modest)} modest rekeys are refused"
 
 
-@bug("P2794", "open", "are refused", seconds=5)
-def two_links_tampered_with_by_turns(control: bool) -> Faults:
-    return all_are_served(simulated("p2794", control))
-
-
 @bug("P2795", "open", "served late", seconds=5)
 def a_shortage_on_long_lines(control: bool) -> Faults:
     """A call is served in time, or refused within 100 ms."""

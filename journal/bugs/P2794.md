@@ -1,7 +1,5 @@
 # P2794: altering frames on two links by turns stops a site, although one is always clean
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing supply.
 
 **Promise.** B7 and B11. **Takes** several faults, but never two at one time.
@@ -10,10 +8,10 @@
 
 **Expected** no refusal. **Got** 484 to 657 of 2,400 rekeys refused, in 5 of 5 seeds. The reason given is `shortage`, although both links are well stocked. With cuts in place of altered frames, none was refused in 5 of 5.
 
-**Cause,** by reading; the timing agrees. `Link::quarantine` (`carrier/link/health.rs`) closes a link until 5 s after its last bad frame, and `is_usable` makes that absolute. So the link that is clean again is still closed when the other is hit. One bad frame on each link every 5 s would do. The manual does not state the 5 s. `explain_no_path` (`stock/source/binding.rs`) says `shortage` whenever the destination still answers.
+**Cause.** A link was closed until 5 s after its last bad frame. So the link that was clean again was still closed when the other was hit. A site with one link stopped for 5 s after one bad frame.
 
-**Fix.** Treat a link in quarantine like a drained relay: a last resort, once one frame has passed its tag again. Its comment says that bad frames cost no key. Or start at 200 ms, and double with each failure. Neither was tried.
+**Fix.** The quarantine ends with its cause: once a new segment passes its tag with no message missing before it, and no sooner than 100 ms after the last bad frame. The end in quarantine probes at each tick. The link is then a last resort until 5 s after that frame, so a link that is altered only now and then still holds up no shipment that has another way. No message changes: the leader announces it as it does a long-haul link, which 0.5.0 obeys too.
 
-**Elsewhere.** By reading, a site with one link stops for 5 s after one bad frame.
+**Cost.** A link under attack carries five probes a second, and may be announced as up and down as often. A second lane that has no other way takes a link that had a bad frame under 5 s ago, where it used to be left out. An end that runs 0.5.0 still closes the link for 5 s.
 
-**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.
+**Tests.** `altering_frames_on_each_link_by_turns_refuses_nothing` and `a_link_that_has_just_had_a_bad_frame_is_only_a_last_resort`, in `crates/lab/sim/tests/scripted/tampering.rs`. Both fail without the fix. The first case now refuses none.

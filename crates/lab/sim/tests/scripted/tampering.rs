@@ -1,7 +1,9 @@
 //! Tampered links, and forged, replayed, lost and repeated packets.
 
+use std::collections::BTreeSet;
+
 use keybraid_core::wire::{Message, RelayMessage, ShippingMessage, Span};
-use keybraid_core::{AlarmKind, LinkEnds, MILLISECOND, SECOND};
+use keybraid_core::{AlarmKind, Limits, LinkEnds, MILLISECOND, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault, Noise};
 
@@ -43,6 +45,46 @@ fn a_diverging_link_raises_divergence() {
 #[test]
 fn altered_frames_raise_bad_frame() {
     link_recovers_from(LinkFault::Corrupt, AlarmKind::BadFrame);
+}
+
+/// Each call is for more than its stock holds, so it needs a link at that moment.
+#[test]
+fn altering_frames_on_each_link_by_turns_refuses_nothing() {
+    let mut net = Net::warm_with(&[(A, R1), (R1, B), (A, R2), (R2, B)], Limits::default());
+    let mut pair = Pair::a_to_b();
+    for relay in [R1, R2].repeat(3) {
+        let fault = net.break_link(relay, B, LinkFault::Corrupt);
+        for _ in 0..4 {
+            let held = net.world().node(A).unwrap().stock_bytes(B, pair.request.grade) as u32;
+            pair.request.count = (held / pair.request.key_bytes + 1).min(128);
+            net.rekey(&pair);
+            net.wait(500 * MILLISECOND);
+        }
+        assert!(!net.link(B, relay).usable, "no frame was altered");
+        net.end(fault);
+        net.wait(500 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_link_that_has_just_had_a_bad_frame_is_only_a_last_resort() {
+    // Each end in turn has the bad frame, since only one of them reports the link's terms.
+    for (from, to) in [(A, R1), (R1, A)] {
+        let mut net = Net::warm();
+        net.world().inject(from, to, vec![0xff]);
+        net.wait(SECOND);
+        assert!(net.link(A, R1).usable && net.link(R1, A).usable);
+        let lanes_on_it = |net: &mut Net, pair| {
+            let start = net.sent.len();
+            net.rekey(&pair);
+            let frames =
+                net.frames_since(start).into_iter().filter(|(link, _)| *link == LinkEnds::new(A, R1));
+            BTreeSet::from_iter(frames.map(|(_, frame)| frame.ticket.lane))
+        };
+        assert_eq!(lanes_on_it(&mut net, Pair::new(1, A, R1)), [1].into());
+        net.wait(6 * SECOND);
+        assert_eq!(lanes_on_it(&mut net, Pair::new(2, R1, A)), [0].into());
+    }
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub(super) struct Stream {
     last_seen_at: Micros,
     /// Segments in flight, and when each was sent.
     timed: VecDeque<(u64, Micros)>,
+    pub has_gap: bool,
     next_gap_report: Micros,
     /// Since when this end has owed an acknowledgement, and has waited for one.
     owing_since: Option<Micros>,
@@ -113,6 +114,7 @@ impl Stream {
         }
         if self.is_new(&segment) {
             (self.segments_seen, self.last_seen_at) = (segment.count, now);
+            self.has_gap = segment.position > self.received;
             self.send_now |= segment.probe;
             self.on_echo(now, segment.echo, round_trip);
         }

@@ -113,8 +113,8 @@ pub struct Terms {
     pub taken: [u8; 2],
     /// The bytes that it holds for guarantees, and beyond those for the critical class.
     pub held: [u32; 2],
-    /// It joins two areas so far apart that no call could wait for a shipment over it.
-    pub is_long_haul: bool,
+    /// It has just had a bad frame, or joins two areas so far apart that no call could wait for a shipment over it.
+    pub is_last_resort: bool,
     /// The bytes of its reserve that bulk must leave. [`LinkMessage::Gossip`] carries this apart.
     #[serde(skip)]
     pub kept: u32,

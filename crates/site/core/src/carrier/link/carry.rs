@@ -7,7 +7,7 @@ use crate::levels::{Levels, Quote, Reading};
 use crate::wire::{Booking, Message, RelayMessage, Span, Terms, Ticket};
 use crate::{MILLISECOND, Micros, Secret};
 
-/// See [`Terms::is_long_haul`].
+/// No call could wait for a shipment over a link between areas with this round trip.
 const LONG_HAUL: Micros = 60 * MILLISECOND;
 
 pub(crate) struct Encrypted {
@@ -55,7 +55,8 @@ impl Link {
         }
         let is_long_haul =
             self.round_trip() >= LONG_HAUL && levels.topology.areas.is_backbone(self.spec.ends);
-        let terms = Terms { is_long_haul, ..self.strain.terms };
+        let is_last_resort = is_long_haul || self.health.is_distrusted(env.now);
+        let terms = Terms { is_last_resort, ..self.strain.terms };
         Some(Reading { level, burst, terms })
     }
 

@@ -16,22 +16,31 @@ const REPORT_AFTER: Micros = 20 * MILLISECOND;
 /// If it does not answer in this long it is routed around, well before its heartbeats would be missed.
 const ANSWER_WITHIN: Micros = 200 * MILLISECOND;
 const DOWN_ALARM_AFTER: Micros = 3 * SECOND;
-/// A frame that failed its tag is sent again and again at no cost in key, so the link comes back
-/// this long after the last failure.
-const QUARANTINE: Micros = 5 * SECOND;
+/// A frame that failed its tag is sent again and again at no cost in key. The link is in quarantine until all that was sent
+/// on it has come through, and for at least this long after the last failure.
+const LEAST_QUARANTINE: Micros = 100 * MILLISECOND;
+/// It is then a last resort until this long after that failure.
+const DISTRUSTED_FOR: Micros = 5 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Health {
     pub is_chasing: bool,
     last_beat_sent: Micros,
-    quarantined_until: Micros,
+    is_quarantined: bool,
+    /// When a frame last failed its tag here, and when the other end last said that it was in quarantine.
+    failed_at: Option<Micros>,
+    failed_there_at: Option<Micros>,
     /// Since when the link has been unusable with no alarm to say why.
     unexplained_since: Option<Micros>,
 }
 
 impl Health {
-    fn is_quarantined(&self, now: Micros) -> bool {
-        now < self.quarantined_until
+    fn has_failed_within(&self, now: Micros, time: Micros) -> bool {
+        self.failed_at.is_some_and(|at| now < at + time)
+    }
+
+    pub fn is_distrusted(&self, now: Micros) -> bool {
+        self.failed_at.max(self.failed_there_at).is_some_and(|at| now < at + DISTRUSTED_FOR)
     }
 }
 
@@ -43,16 +52,32 @@ impl Link {
     pub fn is_usable(&self, now: Micros) -> bool {
         self.pool.has_compared()
             && self.channel.liveness.is_answering(now, SUSPECT_AFTER)
-            && !self.health.is_quarantined(now)
+            && !self.health.is_quarantined
             && !self.peer_beat.quarantined
     }
 
     pub fn quarantine(&mut self, env: &mut Env) {
-        if !self.health.is_quarantined(env.now) {
+        if !self.health.is_quarantined {
             self.channel.send_now();
         }
-        self.health.quarantined_until = env.now + QUARANTINE;
+        (self.health.is_quarantined, self.health.failed_at) = (true, Some(env.now));
         env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Link(self.spec.ends), true);
+    }
+
+    /// A new segment has passed its tag.
+    pub(super) fn on_beat(&mut self, now: Micros, beat: Beat) {
+        self.peer_beat = beat;
+        let health = &mut self.health;
+        if beat.quarantined {
+            health.failed_there_at = Some(now);
+        }
+        if health.is_quarantined
+            && !self.channel.has_gap()
+            && !health.has_failed_within(now, LEAST_QUARANTINE)
+        {
+            health.is_quarantined = false;
+            self.channel.send_now();
+        }
     }
 
     pub fn on_connection(&mut self, env: &mut Env, open: bool) {
@@ -70,7 +95,7 @@ impl Link {
         Beat {
             committed: self.outbound.committed(),
             target: self.target(env.now),
-            quarantined: self.health.is_quarantined(env.now),
+            quarantined: self.health.is_quarantined,
             reserve_locked: self.leads() && self.is_reserve_locked(env),
         }
     }
@@ -82,6 +107,9 @@ impl Link {
                 true => self.channel.send_now(),
                 false => self.channel.probe(env),
             }
+        }
+        if self.health.is_quarantined && self.channel.is_open() {
+            self.channel.probe(env);
         }
     }
 
@@ -110,7 +138,11 @@ impl Link {
     pub(super) fn review_alarms(&mut self, env: &mut Env) {
         let (now, is_usable) = (env.now, self.is_usable(env.now));
         let silent = now >= self.channel.liveness.last_sign() + DOWN_ALARM_AFTER;
-        if is_usable || silent || self.health.is_quarantined(now) || self.peer_beat.quarantined {
+        if is_usable
+            || silent
+            || self.health.has_failed_within(now, DISTRUSTED_FOR)
+            || self.peer_beat.quarantined
+        {
             self.health.unexplained_since = None;
         }
         // A link that cannot come up, as when no seed gets through, is as dry as one with no device.
@@ -122,7 +154,7 @@ impl Link {
             false => {}
         }
         env.set_alarm(AlarmKind::PeerDown, AlarmSubject::Node(self.channel.peer), silent);
-        if !self.health.is_quarantined(env.now) {
+        if !self.health.has_failed_within(now, DISTRUSTED_FOR) {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Link(self.spec.ends), false);
         }
     }
