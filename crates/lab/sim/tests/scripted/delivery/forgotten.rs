@@ -57,8 +57,9 @@ fn a_key_that_a_lost_disk_delivered_is_not_recorded_as_expired() {
     assert_eq!(wrong, []);
 }
 
+/// W3552.
 #[test]
-fn nor_would_it_be_after_a_short_rollback_if_the_recorder_has_restarted() {
+fn nor_is_it_after_a_short_rollback_if_the_recorder_has_restarted() {
     let pair = Pair::a_to_b();
     let (mut net, keys) = with_waiting_key(&pair);
     let source = net.kill(A, DiskFate::Kept);
@@ -72,10 +73,10 @@ fn nor_would_it_be_after_a_short_rollback_if_the_recorder_has_restarted() {
     [destination, source].into_iter().for_each(|outage| net.end(outage));
     net.wait(45 * SECOND);
     assert!(!net.disk_holds(A, keys.keys[0].1.expose()), "the key has not ended");
-    let is_expired = endings(&mut net).contains(&AuditEvent::Expired);
-    keybraid_bugs::open_bug("W3552", "is recorded as expired", || {
-        assert!(!is_expired, "the key is recorded as expired")
-    });
+    assert_eq!(endings(&mut net), [AuditEvent::Unknown]);
+    net.ask(&pair).unwrap();
+    net.wait(40 * SECOND);
+    assert_eq!(endings(&mut net), [AuditEvent::Unknown, AuditEvent::Expired], "a later key is in doubt");
 }
 
 #[test]

@@ -11,11 +11,23 @@ use crate::{AuditEntry, AuditEvent};
 /// The oldest of them stands for all before it.
 const MOST_KEPT: usize = 4096;
 
+/// Stands for the word of a recorder that cannot tell.
+pub(super) const ANY_SERIAL: Range<u64> = 0..u64::MAX;
+
 /// The range of their serials at each position, oldest first.
 #[derive(Default)]
 pub(super) struct Deliveries(VecDeque<(Position, Range<u64>)>);
 
 impl Deliveries {
+    /// A later run knows only the position of the last, and so takes any key to have been delivered there.
+    pub fn load(last: Option<Position>) -> Self {
+        Self(last.map(|position| (position, ANY_SERIAL)).into_iter().collect())
+    }
+
+    pub fn last(&self) -> Option<Position> {
+        self.0.back().map(|(position, _)| *position)
+    }
+
     pub fn note(&mut self, position: Position, trail: &[AuditEntry]) {
         let delivered = trail.iter().filter(|entry| entry.event == AuditEvent::DeliveredCopy);
         let serials = delivered.map(|entry| entry.id.serial()..entry.id.serial() + 1).reduce(hull);
