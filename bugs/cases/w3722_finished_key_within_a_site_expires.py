@@ -12,8 +12,17 @@ MESH = "east-north east-south north-south north-a south-b a-c b-c"
 SHAPE = Shape({"east": ["alice", "bob"], "north": (), "south": (), "a": (), "b": (), "c": ()}, links(MESH, 300))
 
 
-@bug("W3722", "open", "collected key is recorded as expired", seconds=35)
+@bug("W3722", "fixed", seconds=35)
 def after_a_lost_disk(control: bool) -> Faults:
+    return lose_the_disk(control, asks_again=False)
+
+
+@bug("K3684", "open", "is served again", seconds=25)
+def and_is_not_served_again(control: bool) -> Faults:
+    return lose_the_disk(control, asks_again=True)
+
+
+def lose_the_disk(control: bool, asks_again: bool) -> Faults:
     with bundle(SHAPE) as net:
         settings = net.dir / "nodes/east/node.toml"
         settings.write_text(re.sub(r"(?m)^witnesses = [^]]*]", 'witnesses = ["a", "b", "c"]', settings.read_text()))
@@ -40,6 +49,10 @@ def after_a_lost_disk(control: bool) -> Faults:
         net.settle()
         stage(bob.collect("alice", later) == "ok", "the later key did not come back")
         time.sleep(2)
+        if asks_again:
+            if bob.collect("alice", keys) == "ok":
+                yield "the finished key is served again"
+            return
         net.must("revoke", "bob")
         if within(10, lambda: "expired" in events()):
             yield "the collected key is recorded as expired"

@@ -1,6 +1,6 @@
 # W3722: after a lost disk, a finished key within a site comes back, and is recorded as `expired`
 
-**Known issue.** It takes one old or empty disk, before the key's keepers have heard that it is finished. That is about 0.1 s in health, which two of the first nine recorded runs met. While the keepers are down it has no bound.
+It takes one old or empty disk, before the key's keepers have heard that it is finished. That is about 0.1 s in health, which two of the first nine recorded runs met. While the keepers are down it has no bound.
 
 **Found by** a model checking a record of clients, on bc15efe4. Release 0.5.0 has it too. It is what the fix of [W2310](W2310.md) left.
 
@@ -14,6 +14,8 @@
 
 **Cause,** by reading. Finishing the key deletes its deed at the recorder, which had said that it was in a reply. The keepers' deposits do not say so, and they hear of the end later. The new disk restores the key from them as waiting. Only keys between two nodes become `forgotten`, so `audit_end` takes this node's silence as proof.
 
-**A fix to try.** Count a key that is restored from a deposit as forgotten. For KEY19, keep the deed at the recorder, as ended, until a keeper has erased its pad.
+**Fix.** A key within a site that is restored from a deposit, and not from the disk or the recorder, counts as forgotten. It then ends as `unknown`. That its slave can fetch it again is [K3684](K3684.md).
 
-**Test.** `bugs/cases/w3722_finished_key_within_a_site_expires.py`.
+**Cost.** Such keys end as `unknown` although most went uncollected, and so may the keys with serials between them.
+
+**Test.** `after_a_lost_disk` in `bugs/cases/w3722_finished_key_within_a_site_expires.py`, which failed without the fix.

@@ -1,14 +1,14 @@
 //! The keys that a destination may have delivered from a disk that it has since lost.
 //!
 //! Its word that it has not delivered a key counts only if its disk is whole for that key's life. So it stores the serials
-//! that an old disk held, that it is sent again or that its recorder has seen delivered, and tells its source in each session. If such a key ends with no
-//! word of a delivery, either node records it as unknown.
+//! that an old disk held, that it is sent again, that it takes back from a keeper or that its recorder has seen delivered,
+//! and tells its source in each session. If such a key ends with no word of a delivery, either node records it as unknown.
 
 use std::ops::Range;
 
 use super::{Account, Accounts};
 use crate::env::Env;
-use crate::wire::{LedgerMessage, StockId};
+use crate::wire::{LedgerMessage, Place, StockId};
 use crate::{KeyId, NodeId};
 
 /// More are merged into one.
@@ -45,13 +45,24 @@ impl Accounts {
         (!forgotten.any(|serials| serials.contains(&untagged.serial()))).then_some(heard)
     }
 
-    /// By a recorder's word.
+    /// By a recorder's word. Keys that are bound later are not in doubt.
     pub fn on_delivered_unseen(&mut self, env: &mut Env, serials: Range<u64>) {
         for (stock, account) in self.iter_mut() {
             if stock.destination == env.me() && account.in_range(serials.clone()).next().is_some() {
-                account.add_forgotten(serials.clone());
+                account.add_forgotten(serials.start..serials.end.min(account.end()));
                 account.terms.store(env, *stock);
             }
+        }
+    }
+
+    /// A keeper's deposit does not say whether a key within this site was delivered. The key is not in the account yet, so
+    /// the last range grows to cover it.
+    pub(super) fn on_reclaimed(&mut self, env: &mut Env, (stock, untagged): Place) {
+        if stock.destination == env.me() {
+            let (terms, serial) = (&mut self.account(stock).terms, untagged.serial());
+            let last = terms.forgotten.pop().unwrap_or(serial..serial);
+            terms.forgotten.push(last.start.min(serial)..last.end.max(serial + 1));
+            terms.store(env, stock);
         }
     }
 

@@ -277,7 +277,11 @@ impl Ledger {
             let was_parked = self.parked.has(deposit.of);
             let deed = self.reclaiming.complete(env, node, &deposit);
             let may_be_half = deed.map(|deed| self.reclaim(env, deposit.of, deed)).is_none();
-            if may_be_half || !was_parked && self.parked.has(deposit.of) {
+            let is_restored = !was_parked && self.parked.has(deposit.of);
+            if is_restored {
+                self.accounts.on_reclaimed(env, deposit.of);
+            }
+            if may_be_half || is_restored {
                 added += size_of::<Deed>() + deposit.deed.len();
             }
         }
