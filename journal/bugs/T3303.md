@@ -6,6 +6,6 @@
 
 **Cause.** The judge follows messages as they are sent, and let a key be renumbered from one ID only once.
 
-**Fix.** After a second renumbering, the key stands under the higher of the two new IDs alone. It is still a violation if the key has been issued, owned or deposited under the other, or if a master later gets the other.
+**Fix.** After a second renumbering, the key stands under the higher of the two new IDs alone. It is still a violation if the key has been issued, owned or deposited under the other, if a master later gets the other, or if one run sent both.
 
-**Test.** `a_key_that_is_renumbered_twice_stands_under_the_higher_id_alone` in `crates/lab/check/src/wire/stock.rs`, and that seed in `a_hundred_seeds_that_aim_at_views_break_no_promise`.
+**Test.** `a_key_that_is_renumbered_twice_stands_under_the_higher_id_alone` and the next in `crates/lab/check/src/wire/stock.rs`, and that seed in `a_hundred_seeds_that_aim_at_views_break_no_promise`.

@@ -64,9 +64,9 @@ A third model, which wrote none of these commits, read them and ran nothing.
 
 | Check | Verdict | To tighten it |
 |---|---|---|
-| The judge's `renumber` (`441d71c3`) | As strict on bits: it holds one copy of a key, so a second issue is reported, and so is a later issue under the lower ID. If the old message won and the heir issued the key anyway, only `NeverCollected` now reports it, and that has excuses. One run may now renumber an ID twice, earmarked or not. A late, lower `Renumber` passes even once the higher ID is issued. | Require two different runs. |
+| The judge's `renumber` (`441d71c3`) | As strict on bits: it holds one copy of a key, so a second issue is reported, and so is a later issue under the lower ID. If the old message won and the heir issued the key anyway, only `NeverCollected` now reports it, and that has excuses. One run may now renumber an ID twice, earmarked or not. A late, lower `Renumber` passes even once the higher ID is issued. | Require two different runs, as it now does. |
 | `shedding.rs` (`240a3743`) | Slightly looser. `gather` is gone, and the throttle's tests cover bursts, standing queues and bulk before normal. No unit test there now shows that a standing queue spares critical calls, or that a short burst spares bulk ones. | Test both through `is_shed`. |
 | `hints.rs` (`0b106568`) | Right for the new behaviour. Ten calls should make 9 tries. The old client makes 0 and one that spares none makes 18, and both fail. Leaving out the second try in place of the first would pass. | Check when the tries come. |
 | L3553's script (`667c8963`) | Stricter: the same check must hold, and again after comparing all time. Neither half makes sure that a comparison ran in its 40 s. | Wait for the comparison to end. |
 | P3420's test (`1de97748`) | It shows the reload, and not the missed rekeys. It can pass if the machine keeps its ledger. It would still fail after the page's other fix, resting between steps. | |
-| W3552's test (`bc15efe4`) | It follows the bug's steps, and can pass after the proposed fix. It would also pass if no ending were recorded. | With the fix, require `unknown`. |
+| W3552's test (`bc15efe4`) | It follows the bug's steps, and can pass after the proposed fix. It would also pass if no ending were recorded. | With the fix, require `unknown`, as it now does. |
