@@ -24,6 +24,9 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// waits that double from the first of these to the last. A longer one would let a small store overflow.
 const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(160);
 const LATEST_KEY: Duration = Duration::from_millis(2500);
+/// A device that serves its status, and fails this many fetches in a row with no 4xx, is taken to lack their keys. It may
+/// only be half out of service, so each such verdict takes as many more.
+const FAILURES_TO_A_LACK: u32 = 3;
 /// A device that overstates its batch limit costs a fetch one refusal for this many batches.
 const STEADY_BATCHES: u32 = 4;
 /// How stale the eavesdropping alarm may be while key flows, and while it does not.
@@ -55,6 +58,10 @@ pub struct Device {
     name: DeviceName,
     limits: DeviceLimits,
     profile: Option<(Profile, Instant)>,
+    /// It has served its status in this run.
+    has_status: bool,
+    /// The fetches in a row that it has failed with no 4xx, although it served its status.
+    failures: u32,
     last_key: Instant,
     /// After the last draw.
     has_more: bool,
@@ -70,6 +77,8 @@ impl Device {
             calls: Calls::new(endpoint, peer_sae_id),
             name,
             limits,
+            has_status: false,
+            failures: 0,
             profile: None,
             last_key: Instant::now(),
             has_more: false,
@@ -99,27 +108,41 @@ impl Device {
     pub async fn fetch(&mut self, ids: &[DeviceKeyId]) -> Result<Secret, FetchFailure> {
         let outcome =
             timeout(FETCH_TIMEOUT, self.try_fetch(ids)).await.unwrap_or_else(|late| Err(late.into()));
+        let failures = std::mem::take(&mut self.failures);
         match outcome.inspect_err(|cause| self.give_up("fetch", cause)) {
             Ok(bytes) => {
                 self.last_key = Instant::now();
                 Ok(bytes)
             }
-            Err(ClientError::Api(refusal)) if self.is_about_the_key(refusal.status).await => {
-                Err(FetchFailure::Lacking)
-            }
+            Err(cause) if self.is_about_the_key(&cause, failures).await => Err(FetchFailure::Lacking),
             Err(_) => Err(FetchFailure::Other),
         }
     }
 
-    /// Devices differ in how they refuse a key that they no longer have. One that shuts this node out refuses its status
-    /// too, and then the other end's backlog is good.
-    async fn is_about_the_key(&mut self, refusal: StatusCode) -> bool {
+    /// Devices differ in how they refuse a key that they no longer have. One that is out of service, or shuts this node
+    /// out, refuses its status too, and then the other end's backlog is good.
+    async fn is_about_the_key(&mut self, failure: &ClientError, earlier_failures: u32) -> bool {
+        let refusal = match failure {
+            ClientError::Api(ApiError {
+                status: StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS,
+                ..
+            }) => return false,
+            ClientError::Api(ApiError { status, .. }) => Some(*status).filter(StatusCode::is_client_error),
+            ClientError::Malformed(_) => None,
+            _ => return false,
+        };
+        let status = self.calls.status().await;
         match refusal {
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
-                !matches!(self.calls.status().await, Err(ClientError::Api(ApiError { status, .. })) if status == refusal)
+            None if status.is_ok() => {
+                self.failures = (earlier_failures + 1) % FAILURES_TO_A_LACK;
+                self.failures == 0
             }
-            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => false,
-            _ => refusal.is_client_error(),
+            None => false,
+            Some(_) if self.has_status => status.is_ok(),
+            Some(refusal @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)) => {
+                !matches!(status, Err(ClientError::Api(ApiError { status, .. })) if status == refusal)
+            }
+            Some(_) => true,
         }
     }
 
@@ -284,7 +307,10 @@ impl Device {
             return Ok(profile);
         }
         let profile = match self.calls.status().await {
-            Ok(status) => Profile::new(&status, self.limits),
+            Ok(status) => {
+                self.has_status = true;
+                Profile::new(&status, self.limits)
+            }
             Err(ClientError::Io(silence)) if silence.kind() == ErrorKind::TimedOut => {
                 return Err(silence.into());
             }

@@ -330,6 +330,52 @@ async fn a_far_end_that_says_it_has_no_such_key_is_told_from_one_that_fails() {
     }
 }
 
+/// L3742.
+#[tokio::test]
+async fn a_far_end_that_begins_to_refuse_its_status_too_lacks_no_key() {
+    let is_out = Arc::new(Mutex::new(false));
+    let is_out_now = is_out.clone();
+    let answer = move |_, request: HttpRequest| {
+        std::future::ready(match Call::of(&request, &KeyLimits::NODE).map(|call| call.action) {
+            Ok(Action::Status) if !*is_out_now.lock().unwrap() => {
+                keybraid_https::response::json(StatusCode::OK, &Status::default())
+            }
+            _ => response::error(ApiError::new(StatusCode::NOT_FOUND, "no such page")),
+        })
+    };
+    let site = Site::start(ServeLimits::default(), answer).await;
+    let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
+    assert_eq!(device.fetch(&["id".into()]).await, Err(FetchFailure::Lacking));
+    *is_out.lock().unwrap() = true;
+    assert_eq!(device.fetch(&["id".into()]).await, Err(FetchFailure::Other));
+}
+
+/// S3741.
+#[tokio::test]
+async fn a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them() {
+    let failures = async |is_empty: bool| {
+        let answer = move |_, request: HttpRequest| {
+            std::future::ready(match Call::of(&request, &KeyLimits::NODE).map(|call| call.action) {
+                Ok(Action::Status) => keybraid_https::response::json(StatusCode::OK, &Status::default()),
+                _ if is_empty => {
+                    keybraid_https::response::json(StatusCode::OK, &serde_json::json!({"keys": []}))
+                }
+                _ => response::error(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "no")),
+            })
+        };
+        let site = Site::start(ServeLimits::default(), answer).await;
+        let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
+        let mut failures = Vec::new();
+        for _ in 0..4 {
+            failures.push(device.fetch(&["id".into()]).await.unwrap_err());
+        }
+        failures
+    };
+    use FetchFailure::*;
+    let (refused, empty) = tokio::join!(failures(false), failures(true));
+    assert_eq!([refused, empty], [[Other, Other, Lacking, Other]; 2]);
+}
+
 #[tokio::test]
 async fn batches_grow_past_a_count_that_stays_at_zero() {
     let status = status(256, [256, 256], 0, 1000, 128);
