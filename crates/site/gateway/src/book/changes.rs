@@ -140,10 +140,15 @@ impl Chapter<'_> {
             let pad = row.pad.or(theirs.pad);
             return self.keep(Stored { fate, pad, entry: None, was_copied: true, ..row }, 0).map(drop);
         }
-        if let (Fate::Claimed, Some(entry), None) = (fate, &theirs.entry, &row.entry)
+        // The slave's token closes only the pad that was claimed, so no other may hide the key any longer.
+        if let (Fate::Claimed, Some(entry)) = (fate, &theirs.entry)
             && row.fate != Fate::Claimed
+            && row.entry.as_ref().is_none_or(|own| own.pad != entry.pad)
         {
-            return self.keep(Stored { fate, pad: Some(entry.pad), entry: theirs.entry, ..row }, 0).map(drop);
+            let entry = Entry { has_twin: entry.has_twin || row.entry.is_some(), ..entry.clone() };
+            let was_copied = row.was_copied || row.entry.is_some();
+            let row = Stored { fate, pad: Some(entry.pad), entry: Some(entry), was_copied, ..row };
+            return self.keep(row, theirs.keep_s).map(drop);
         }
         let is_news = match &theirs.entry {
             // One of the two is damaged, and a row with no counts has not always had a checksum.

@@ -10,8 +10,9 @@ use super::world::{World, ms};
 use super::{SETTLING, where_first};
 use crate::messages::Status::Relayed;
 
+/// K2404.
 #[test]
-fn a_key_that_comes_to_both_machines_at_once_would_leave_under_one_token() {
+fn a_key_that_comes_to_both_machines_at_once_leaves_under_one_token() {
     let has_standbys =
         |world: &World| ["gate", "city"].iter().all(|node| world.network(0).machines(node, "").len() == 2);
     where_first(has_standbys, async |world| {
@@ -28,7 +29,7 @@ fn a_key_that_comes_to_both_machines_at_once_would_leave_under_one_token() {
             assert!(marks.iter().skip(1).all(|is_marked| *is_marked), "a repeat has no mark");
             twice += usize::from(marks.len() > 1);
         }
-        open_bug("K2404", "two tokens", || assert!(twice == 0, "{twice} keys left under two tokens"));
+        assert!(twice == 0, "{twice} keys left under two tokens");
     });
 }
 
