@@ -61,11 +61,11 @@ def first_connection(port: int, control: bool) -> Faults:
             pass
 
 
-@bug("W2412", "open", "orderly close", seconds=10, programs=["cc"])
+@bug("W2412", "fixed", seconds=10, programs=["cc"])
 def from_its_client(control: bool) -> Faults:
     yield from first_connection(ACCEPT, control)
 
 
-@bug("W2412", "open", "orderly close", seconds=10, programs=["cc"])
+@bug("W2412", "fixed", seconds=10, programs=["cc"])
 def to_its_target(control: bool) -> Faults:
     yield from first_connection(TARGET, control)

@@ -13,7 +13,7 @@ use hyper::http::uri::Authority;
 use keybraid_etsi::Host;
 use keybraid_tls::{ClientConfig, Identity, Role, ServerConfig, ServerName};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -81,6 +81,11 @@ impl Address {
         let socket = self.host.dial().await?;
         socket.set_nodelay(true)?;
         Ok(socket)
+    }
+
+    /// A connection that ends with a reset from its first moment, unless it is told otherwise.
+    pub async fn connect_with_zero_linger(&self) -> std::io::Result<TcpStream> {
+        self.host.dial_with(TcpSocket::set_zero_linger).await
     }
 
     /// A connection on which the other end has agreed to the protocol that `tls` names.

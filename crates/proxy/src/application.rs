@@ -40,8 +40,8 @@ pub struct Piece {
 }
 
 impl Application {
+    /// The socket has had a zero linger since before it connected.
     pub fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_zero_linger()?;
         limit_backlog(&socket)?;
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;

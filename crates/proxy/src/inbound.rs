@@ -266,7 +266,8 @@ impl Inbound {
                 "it offers this peer no such service",
                 format!("{:?} is not offered to this peer", String::from_iter(service.chars().take(64))),
             ),
-            Some((target, grant)) => match target.connect().await.and_then(Application::new) {
+            Some((target, grant)) => match target.connect_with_zero_linger().await.and_then(Application::new)
+            {
                 Ok(application) => {
                     stream.sender.send(Kind::Accept, &[]).await?;
                     return Ok((stream, application, grant, user));

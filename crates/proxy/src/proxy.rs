@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use keybraid_exchange::lines::{Address, composed};
 use keybraid_exchange::monitor;
 use keybraid_exchange::protocol::Millis;
-use keybraid_https::listen;
+use keybraid_https::{Port, listen};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tracing::info;
@@ -126,7 +126,11 @@ impl Proxy {
             wanted.len()
         );
         let new = wanted.iter().filter(|place| !self.listeners.contains_key(place));
-        let bound = new.map(|&place| Ok((place, listen(place.1)?))).collect::<Result<Vec<_>>>()?;
+        let open = |(purpose, address)| match purpose {
+            Listening::Applications => Port::bind(address)?.with_zero_linger()?.open(),
+            Listening::Peers | Listening::Monitor => listen(address),
+        };
+        let bound = new.map(|&place| Ok((place, open(place)?))).collect::<Result<Vec<_>>>()?;
 
         self.room.set_limit(limit, pair_count);
         self.listeners.retain(|place, _| wanted.contains(place));

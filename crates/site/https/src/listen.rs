@@ -36,6 +36,11 @@ impl Port {
         bind().map_err(|cause| naming(address, cause))
     }
 
+    /// Its connections end with a reset from their first moment, unless they are told otherwise.
+    pub fn with_zero_linger(self) -> io::Result<Self> {
+        self.0.set_zero_linger().map(|()| self)
+    }
+
     /// Opens it for a first user, without giving it up.
     pub fn lend(&self) -> io::Result<TcpListener> {
         Self(TcpSocket::from_std_stream(SockRef::from(&self.0).try_clone()?.into())).open()

@@ -7,7 +7,7 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -60,7 +60,12 @@ impl Host {
     }
 
     pub async fn dial(&self) -> io::Result<TcpStream> {
-        first_to_answer(self.addresses().await?)
+        self.dial_with(|_| Ok(())).await
+    }
+
+    /// Each socket is given to `prepare` before it connects.
+    pub async fn dial_with(&self, prepare: Prepare) -> io::Result<TcpStream> {
+        first_to_answer(self.addresses().await?, prepare)
             .await
             .unwrap_or_else(|| Err(io::Error::other(format!("DNS gives no address for {}", self.name))))
     }
@@ -102,12 +107,18 @@ async fn look_up(shared: &Shared, name: impl ToSocketAddrs + Send + 'static) -> 
     }
 }
 
+type Prepare = fn(&TcpSocket) -> io::Result<()>;
+
 /// Or the last failure.
-async fn first_to_answer(addresses: Vec<SocketAddr>) -> Option<io::Result<TcpStream>> {
+async fn first_to_answer(addresses: Vec<SocketAddr>, prepare: Prepare) -> Option<io::Result<TcpStream>> {
     let (mut untried, mut dials, mut failure) = (addresses.into_iter(), JoinSet::new(), None);
     loop {
         if let Some(address) = untried.next() {
-            dials.spawn(async move { timeout(DIAL_LIMIT, TcpStream::connect(address)).await? });
+            dials.spawn(async move {
+                let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+                prepare(&socket)?;
+                timeout(DIAL_LIMIT, socket.connect(address)).await?
+            });
         }
         tokio::select! {
             ended = dials.join_next() => match ended.map(|ended| ended?) {
@@ -123,7 +134,7 @@ async fn first_to_answer(addresses: Vec<SocketAddr>) -> Option<io::Result<TcpStr
 mod tests {
     use std::sync::mpsc;
 
-    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::net::TcpListener;
 
     use super::*;
 
@@ -135,7 +146,7 @@ mod tests {
         let (full, sound) = (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let addresses = [&full, &sound].map(|listener| listener.local_addr().unwrap());
         let _queued = TcpStream::connect(addresses[0]).await.unwrap();
-        let dialled = timeout(DIAL_LIMIT * 2 / 3, first_to_answer(addresses.into())).await;
+        let dialled = timeout(DIAL_LIMIT * 2 / 3, first_to_answer(addresses.into(), |_| Ok(()))).await;
         assert_eq!(dialled.unwrap().unwrap().unwrap().peer_addr().unwrap(), addresses[1]);
     }
 
