@@ -5,7 +5,7 @@ import shutil
 from bugs.rig import Faults, bug, bundle, keybraid, must, run, scratch, small
 
 
-@bug("K3092", "open", "beside the data", seconds=10, root=True, programs=["mount", "umount"])
+@bug("K3092", "fixed", seconds=10, root=True, programs=["mount", "umount"])
 def on_a_device_mounted_in_the_folder(control: bool) -> Faults:
     """In the control, the device is mounted elsewhere."""
     with bundle(small()) as net:
@@ -23,7 +23,7 @@ def on_a_device_mounted_in_the_folder(control: bool) -> Faults:
             yield f"storage-key exits with {done.returncode}, and the key is now a plain file beside the data"
 
 
-@bug("K3092", "open", "beside the data", seconds=10)
+@bug("K3092", "fixed", seconds=10)
 def a_private_key(control: bool) -> Faults:
     """In the control, `node.toml` names the other place."""
     with bundle(small()) as net:

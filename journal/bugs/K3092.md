@@ -1,7 +1,5 @@
 # K3092: `storage-key` and `renew` still move a linked key from its device to beside the data
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the fixes of backlogs and quotas.
 
 **Promise.** B10, and the advice in `docs/storage.md` to keep the key on another device. These are other cases of K2875.
@@ -16,6 +14,8 @@
 
 **Cause** (read). `is_elsewhere` (`commands/storage_key.rs`) accepts any target below the folder. The node (`crates/site/tls/src/files.rs`) and `request` call `replace_file` on the link, without `file_to_replace`.
 
-**Fix.** Also refuse a target on another device (`st_dev`). Write a node's key and certificate, and `request`'s key, through `file_to_replace`.
+**Fix.** `storage-key` also refuses a link to another device. A node writes its files where their links lead, and so does `request --key`. `request --config` refuses a key that is linked elsewhere, since the next one would wait beside the link. The node's own writes go through `write_with` in `crates/site/config/src/folder.rs`.
 
-**Test.** `bugs/cases/k3092_other_links_are_still_replaced.py`.
+**Cost.** A node now needs to write in the folder that a linked file is in. If it cannot, it warns, and keeps the new text in its pending record. Two machines whose files link to one both write it.
+
+**Test.** `bugs/cases/k3092_other_links_are_still_replaced.py`, which failed without the fix. `request` has none.

@@ -8,8 +8,8 @@ use keybraid_cluster::Begun;
 use keybraid_config::{NetworkMap, NodeSettings};
 use keybraid_core::wire::AFTER_0_4;
 use keybraid_tls::{
-    Credentials, KeyKind, Role, SigningRequest, is_uri, next_key_path, read_key, replace_file, successor,
-    uri_in,
+    Credentials, KeyKind, Role, SigningRequest, file_to_replace, is_linked_elsewhere, is_uri, next_key_path,
+    read_key, replace_file, successor, uri_in,
 };
 
 use super::certificates::parse_role;
@@ -93,6 +93,12 @@ fn for_node(config: &Path, wanted: Option<&Path>, kind: KeyKind) -> Result<Strin
     }
 
     let (key, next) = (beside(&settings.key), next_key_path(&beside(&settings.key)));
+    // The next key would wait beside the link, and then take its place.
+    ensure!(
+        !is_linked_elsewhere(&key) || wanted.is_some() || read_key(&key).is_ok_and(|text| is_uri(&text)),
+        "{} is a link to another folder or device, so name that place as `key` in node.toml first",
+        key.display()
+    );
     // The last request has been answered, so its key is now the node's own.
     let cert = beside(&settings.cert);
     let is_answered = Credentials::load(&cert, &next).is_ok();
@@ -133,7 +139,8 @@ fn request(
     let request =
         SigningRequest::write(&text, role, name, hosts).with_context(|| key.display().to_string())?;
     if is_new {
-        replace_file(key, &text)?;
+        let target = file_to_replace(key).with_context(|| format!("cannot write {}", key.display()))?;
+        replace_file(&target, &text)?;
         if role == Role::Node {
             give_to_folders_owner(key).context(Begun)?;
         }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use keybraid_cluster::Begun;
 use keybraid_config::{Folder, Loaded, StorageKey, StorageKeyFile};
 use keybraid_core::wire::AFTER_0_4;
-use keybraid_tls::{Wrapper, replace_file};
+use keybraid_tls::{Wrapper, is_linked_elsewhere, replace_file};
 
 use super::request::give_to_folders_owner;
 
@@ -56,12 +56,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "release 0.4.0 cannot read a wrapped key, so run `keybraid admin finalise` first"
     );
     // The node renames the next key over it, which would leave that beside the data.
-    let is_elsewhere = |target: PathBuf| {
-        !file.path.with_file_name("").canonicalize().is_ok_and(|folder| target.starts_with(folder))
-    };
     ensure!(
-        !file.path.canonicalize().is_ok_and(is_elsewhere),
-        "{} is a link to another folder, so name that place as `storage_key` in node.toml first",
+        !is_linked_elsewhere(&file.path),
+        "{} is a link to another folder or device, so name that place as `storage_key` in node.toml first",
         file.path.display()
     );
     // The data may be under it already, so it is never written over.

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use keybraid_tls::Wrapper;
+use keybraid_tls::{Wrapper, file_to_replace};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -284,8 +284,10 @@ pub(super) fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
 }
 
 fn write_with(path: &Path, fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> Result<()> {
-    let folder = path.parent().context("a file has a folder")?;
     let write = || {
+        // A link may keep a key on another device.
+        let path = &file_to_replace(path)?;
+        let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
         fs::create_dir_all(folder)?;
         // Only its owner can read a temporary file, which suits a new private key.
         let file = tempfile::NamedTempFile::new_in(folder)?;

@@ -101,6 +101,16 @@ pub fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
     replace().map_err(|cause| Error::file(path, cause))
 }
 
+/// Whether it is a link to another folder or device. A file that is renamed over it would not be there.
+pub fn is_linked_elsewhere(path: &Path) -> bool {
+    use std::os::unix::fs::MetadataExt;
+    let is_beside = |target: std::path::PathBuf| -> std::io::Result<bool> {
+        let folder = path.with_file_name(".").canonicalize()?;
+        Ok(target.starts_with(&folder) && target.metadata()?.dev() == folder.metadata()?.dev())
+    };
+    path.is_symlink() && !path.canonicalize().and_then(is_beside).unwrap_or(false)
+}
+
 /// Where a path that a user has named leads. A rename would put a file in the place of a link, a pipe or a device.
 pub fn file_to_replace(path: &Path) -> std::io::Result<std::path::PathBuf> {
     let target = if path.is_symlink() { path.canonicalize()? } else { path.into() };

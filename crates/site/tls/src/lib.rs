@@ -34,7 +34,7 @@ pub use config::{
     peer_client, peer_server,
 };
 pub use crl::is_from_a_crl;
-pub use files::{Credentials, Pem, file_to_replace, next_key_path, replace_file};
+pub use files::{Credentials, Pem, file_to_replace, is_linked_elsewhere, next_key_path, replace_file};
 pub use formats::{pem_text, read_pem};
 pub use identity::{Identity, Role};
 pub use ids::Ids;
