@@ -5,7 +5,7 @@ import subprocess
 from bugs.rig import KEYBRAID, Faults, bug, deploy, small, stage, within
 
 
-@bug("A3095", "open", "still served", seconds=25)
+@bug("A3095", "fixed", seconds=25)
 def apply_dry_run_to_a_pager(control: bool) -> Faults:
     """The output is longer than a pipe holds, and is read only in part. In the control it is read to its end."""
     with deploy(small()) as net:

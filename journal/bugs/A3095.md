@@ -1,7 +1,5 @@
 # A3095: `revoke` still waits while `apply --dry-run` is in a pager
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the fixes of backlogs and quotas.
 
 **Promise.** CRT7, CRT27 and B9. A3047's page names this case, and its fix leaves it.
@@ -16,6 +14,8 @@
 
 **Cause** (by A3047's page; not traced). The plan is printed under `edit.lock`. By reading, so are `approve`'s effects.
 
-**Fix.** Give up the lock before printing, as `export` does.
+**Fix.** `apply --dry-run` prints its plan after it has given up the lock. So does `approve` its effects, unless it has `--yes`.
 
-**Test.** `bugs/cases/a3095_dry_run_in_a_pager_holds_the_directory.py`.
+**Cost.** The plan appears only once it has been rehearsed.
+
+**Test.** `bugs/cases/a3095_dry_run_in_a_pager_holds_the_directory.py`, which failed without the fix.

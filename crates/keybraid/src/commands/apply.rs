@@ -47,12 +47,14 @@ impl Args {
             ensure!(is_same, "nothing was changed, since the network has changed meanwhile; run it again");
         } else {
             let removals = show(&apply(deployment, Network::load(&self.network)?)?)?;
-            ensure!(
-                removals == 0 || self.dry_run || self.yes,
-                "nothing was changed; to make the removals too, add --yes"
-            );
+            ensure!(removals == 0 || self.yes, "nothing was changed; to make the removals too, add --yes");
         }
         Ok(())
+    }
+
+    /// The same for a dry run, which shows the result once it has freed the directory.
+    pub fn plan(&self, deployment: &mut Deployment) -> Result<Vec<Difference>> {
+        apply(deployment, Network::load(&self.network)?)
     }
 
     /// `None` for a pipe or the like, which cannot be read again.
@@ -71,7 +73,7 @@ fn texts(differences: Vec<Difference>) -> Vec<String> {
 }
 
 /// Returns how many are removals.
-fn show(differences: &[Difference]) -> Result<usize> {
+pub fn show(differences: &[Difference]) -> Result<usize> {
     let mut out = stdout().lock();
     for difference in differences {
         writeln!(out, "{} {}", if difference.is_removal { '!' } else { ' ' }, printable(&difference.text))?;

@@ -37,19 +37,26 @@ pub async fn run(args: Args, dir: &Path, manner: Manner) -> Result<bool> {
         Proposal::Change { files, .. } => finalise::check_all_know_formats(dir, files, manner.force).await,
     };
     let (effects, mut deployment, mut survey) = review().await?;
-    for signer in proposal.signers()? {
-        println!("Signed by {}, key {}", printable(&signer.to_string()), signer.key_id);
-    }
-    effects.iter().for_each(|line| println!("  {}", printable(line)));
-    let mut finalises = check_machines().await?;
-    if args.dry_run {
-        return Ok(pull::has_been_told(&survey));
-    }
-    if !args.yes {
-        proposal.approved_in(&deployment)?;
-        ensure!(stdin().is_terminal(), "nothing was signed; to approve this, add --yes");
-        // A revocation must not wait for the answer, so the directory's lock goes, and all is checked again.
+    let show = async || {
+        for signer in proposal.signers()? {
+            println!("Signed by {}, key {}", printable(&signer.to_string()), signer.key_id);
+        }
+        effects.iter().for_each(|line| println!("  {}", printable(line)));
+        check_machines().await
+    };
+    let finalises;
+    if args.yes {
+        finalises = show().await?;
+    } else {
+        let may_approve = if args.dry_run { Ok(()) } else { proposal.approved_in(&deployment).map(drop) };
+        // A revocation must not wait for a reader or an answer, so the directory's lock goes, and all is checked again.
         drop(deployment);
+        show().await?;
+        if args.dry_run {
+            return Ok(pull::has_been_told(&survey));
+        }
+        may_approve?;
+        ensure!(stdin().is_terminal(), "nothing was signed; to approve this, add --yes");
         write!(stdout(), "Approve? [y/N] ").and_then(|()| stdout().flush())?;
         let answer = stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was signed");

@@ -213,10 +213,16 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
     deployment.take_sent_ahead()?;
     if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
         let publication = Publication::begin(&deployment, manner);
-        args.edit(&mut deployment)?;
-        deployment.check_moves(&survey)?;
-        publication.rehearse(&mut deployment, &survey).await?;
-        return Ok(pull::has_been_told(&survey));
+        let differences = args.plan(&mut deployment)?;
+        let rehearsed = async {
+            deployment.check_moves(&survey)?;
+            publication.rehearse(&mut deployment, &survey).await
+        };
+        let rehearsed = rehearsed.await;
+        // A revocation must not wait for a pager.
+        drop(deployment);
+        apply::show(&differences)?;
+        return rehearsed.map(|()| pull::has_been_told(&survey));
     }
     let mut notes = deployment.take_renewals(&survey).await?;
     if !offline && matches!(&change, Change::Certificates(change) if change.may_cut_off()) {
