@@ -71,10 +71,22 @@ def beside_the_rust_client(control: bool) -> Faults:
     return compare(CASES, control)
 
 
-@bug("A3482", "open", "only Java takes", seconds=10, programs=["java", "javac", "openssl"])
-def with_any_extended_usage(control: bool) -> Faults:
-    usage = " extendedKeyUsage=anyExtendedKeyUsage"
-    return compare({"any extended usage": Case(CA, ADDRESS + usage, usage, False)}, control)
+@bug("A3482", "fixed", seconds=10, programs=["java", "javac", "openssl"])
+def with_what_only_java_took(control: bool) -> Faults:
+    usage, wildcard = " extendedKeyUsage=anyExtendedKeyUsage", ",DNS:*.example.test"
+    excluding = f"{CA} nameConstraints=critical,excluded;DNS:bank.example.test"
+    cases = {
+        "any extended usage": Case(CA, ADDRESS + usage, usage, False),
+        "a wildcard that covers an excluded host": Case(excluding, ADDRESS + wildcard, wildcard, False),
+        "a wildcard that covers none": Case(excluding, f"{ADDRESS},DNS:*.nodes.example.test", "*."),
+    }
+    return compare(cases, control)
+
+
+@bug("P3680", "open", "only Rust takes", seconds=10, programs=["java", "javac", "openssl"])
+def with_only_key_agreement(control: bool) -> Faults:
+    usage = " keyUsage=keyAgreement"
+    return compare({"only key agreement": Case(CA, ADDRESS + usage, usage)}, control)
 
 
 def compare(cases: dict[str, Case], control: bool) -> Faults:

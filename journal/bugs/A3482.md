@@ -1,6 +1,6 @@
 # A3482: the Java client judges some rare certificates differently from the Rust one
 
-**Known issue.** It is what the fix of [P3062](P3062.md) leaves, and 0.5.0 has it too. Each case needs a certificate that the trusted CA has signed.
+It is what the fix of [P3062](P3062.md) leaves, and 0.5.0 has it too. Each case needs a certificate that the trusted CA has signed.
 
 **Found by** a model testing the fixes of the clients.
 
@@ -15,10 +15,12 @@
 | The node's only usage is `keyAgreement` | takes | refuses |
 | The serial is on the CRL of another CA of the same name | takes | refuses |
 
-The test has the first row. The others were seen once each.
+The first row had a test. The others were seen once each.
 
 **Cause.** Java leaves these rules to the JDK, whose choices are not those of webpki.
 
-**A fix to try.** Check the first two in `java/src/main/java/keybraid/Chains.java`. The JDK refuses the rest before that is asked.
+**Fix.** `Chains.java` refuses the first two. The JDK does not show a CA's excluded names, so `Constraints.java` reads them. The four that only Java refuses are [P3680](P3680.md).
 
-**Test.** `with_any_extended_usage` in `bugs/cases/p3062_java_and_rust_still_differ.py`.
+**Cost.** A Java program no longer reaches a node with such a certificate, which no other client did.
+
+**Test.** `with_what_only_java_took` in `bugs/cases/p3062_java_and_rust_still_differ.py`. Its first case was an expected failure.

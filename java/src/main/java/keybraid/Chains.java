@@ -31,7 +31,6 @@ record Chains(
         Map<PublicKey, X509Certificate> latest,
         List<CRL> crls) {
     private static final String SERVER_AUTHENTICATION = "1.3.6.1.5.5.7.3.1";
-    private static final String NAME_CONSTRAINTS = "2.5.29.30";
     private static final int KEY_CERT_SIGN = 5;
     private static final int DIRECTORY_NAME = 4;
 
@@ -84,6 +83,7 @@ record Chains(
 
     private void checkPath(List<X509Certificate> path, String host) throws CertificateException {
         require(path.get(0).getBasicConstraints() < 0, path.get(0), "is a CA's");
+        require(isForServers(path.get(0)), path.get(0), "is not for servers");
         for (int depth = 0; depth < path.size(); depth++) {
             X509Certificate link = path.get(depth);
             link.checkValidity();
@@ -104,11 +104,24 @@ record Chains(
         long between = below.stream().skip(1).filter(link -> !isSelfIssued(link)).count();
         require(isOldRoot || ca.getBasicConstraints() >= between, ca, "is no CA, or allows fewer beneath it");
         require(uses == null || uses[KEY_CERT_SIGN], ca, "may not sign certificates");
-        List<String> purposes = ca.getExtendedKeyUsage();
-        require(purposes == null || purposes.contains(SERVER_AUTHENTICATION), ca, "may not certify servers");
-        if (ca.getExtensionValue(NAME_CONSTRAINTS) != null) {
+        require(isForServers(ca), ca, "may not certify servers");
+        if (ca.getExtensionValue(Constraints.OID) != null) {
             require(namesOf(below.get(0), host).match(ca), ca, "has name constraints that do not allow the node");
+            require(!coversAny(below.get(0), Constraints.excludedHosts(ca)), ca, "excludes a host that the node's wildcard covers");
         }
+    }
+
+    /** The JDK also takes {@code anyExtendedKeyUsage}. */
+    private static boolean isForServers(X509Certificate certificate) throws CertificateException {
+        List<String> purposes = certificate.getExtendedKeyUsage();
+        return purposes == null || purposes.contains(SERVER_AUTHENTICATION);
+    }
+
+    private static boolean coversAny(X509Certificate node, List<String> hosts) throws CertificateException {
+        var wildcards = hosts.stream().map(host -> host.replaceFirst("^[^.]+(?=\\.)", "*")).toList();
+        return Hosts.alternativeNames(node).stream()
+                .filter(name -> name.get(0).equals(Hosts.DNS_NAME))
+                .anyMatch(name -> wildcards.stream().anyMatch(((String) name.get(1))::equalsIgnoreCase));
     }
 
     /** It matches the CAs whose constraints allow all of the node's names. They include the host, which a wildcard may cover. */
