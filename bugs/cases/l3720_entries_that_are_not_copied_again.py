@@ -75,7 +75,7 @@ def lose_disks_in_turn(net: Net, key: Key, *names: str) -> Faults:
         yield "no trail has the key as delivered"
 
 
-@bug("L3720", "open", "no trail has the key", seconds=40)
+@bug("L3720", "fixed", seconds=40)
 def a_recorders_standby_is_removed(control: bool) -> Faults:
     """In the control that machine returns with an empty disk instead."""
     with deploy(shape(["west", "north", "south", "fifth"])) as net:
@@ -101,7 +101,7 @@ def a_recorders_standby_is_removed(control: bool) -> Faults:
         yield from lose_disks_in_turn(net, key, "east")
 
 
-@bug("L3721", "open", "no trail has the key", seconds=45)
+@bug("L3721", "fixed", seconds=45)
 def a_key_is_collected_at_a_recovery_node(control: bool) -> Faults:
     """In the control the slave is brought home before the disks are lost."""
     with deploy(shape(recovery="north")) as net:
@@ -117,7 +117,7 @@ def a_key_is_collected_at_a_recovery_node(control: bool) -> Faults:
         yield from lose_disks_in_turn(net, key, "north", recorder)
 
 
-@bug("L3723", "open", "no trail has the key", seconds=45)
+@bug("L3723", "fixed", seconds=45)
 def a_standby_is_away(control: bool) -> Faults:
     """In the control the node has no standby. No log says when the recorder has asked east, so it gets 15 s."""
     with deploy(shape([] if control else ["east"])) as net:

@@ -20,6 +20,6 @@ No start knows that its disk is the last, since a rollback of under 4 s can go u
 
 **Cost.** Nothing on a call's path. Each start makes about two connections for each witness, and compares 5 to 15 s of entries and the time for which it was down. A machine sends at most 2 Mbit/s for this, and the asker rests for as long as each page took. On four nodes over loopback, 38,400 entries came back in 40 s, for each of two disks in turn (one run, on a busy host). At that rate a full trail of 1,000 MB takes about ten hours. Half of those entries were also sent to two third machines, one after the other. The file is rewritten every 10 s, with no sync.
 
-**Limits.** It begins with `finalise`. A second disk that is lost before the copying has ended can still take an entry. One that went 70 s into a copy of 76,800 took 4,216. Only the log says when it has ended, and `status` does not. Only `issued` and `delivered` have copies, so a lone node's other entries and its events are on one disk, as before.
+**Limits.** It begins with `finalise`. A second disk that is lost before the copying has ended can still take an entry. One that went 70 s into a copy of 76,800 took 4,216. That is two bad machines at once, which no copy can outrun. So `status` warns from the first entry that a machine finds missing, about 2 s after its start, until it has compared everything. Only `issued` and `delivered` have copies, so a lone node's other entries and its events are on one disk, as before.
 
 **Tests.** `crates/keybraid/tests/processes/audit/lost_disks.rs`. They replace the script, which holds on this build.

@@ -18,6 +18,10 @@ Only a machine that starts fetches entries again. If the one with the second cop
 
 **Cost.** Each remaining witness reads that node's whole trail, at up to 2 Mbit/s. Two that do so at once may both keep an entry. What they take is out of order, with the cost that [L3553](L3553.md) describes.
 
-**Limits,** by reading. A witness asks 2 s after it hears of the change. A node that has not heard by then gives no originals, if it still counts on its standby, and nothing to a new witness. A retired node's own entries stay on its recorder alone. One that was already gone at `finalise` is not made up for.
+**A witness that asks too early.** A node that had not heard of the change answered with nothing, which the witness took for all. Each question now names the asker's edition, and a machine with an earlier one does not answer. A comparison of all time runs up to the moment at which it is answered.
 
-**Tests.** The two whose names end in `is_retired` and `is_removed`, in `crates/keybraid/tests/processes/audit/lost_disks.rs`. They replace the scripts.
+**A retired node's own entries** stayed on its recorder alone. They now count as that recorder's own, so its witnesses fetch them, and give them back after a lost disk. Each machine notes which nodes those that it witnesses were witnesses of, since a retired node's settings are gone. A new disk may take such entries although two others have them.
+
+A machine that was already gone at `finalise` is not made up for.
+
+**Tests.** Those marked L3551 in `crates/keybraid/tests/processes/audit/lost_disks.rs`. They replace the scripts.

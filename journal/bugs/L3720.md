@@ -1,6 +1,6 @@
 # L3720: audit entries stay on one disk once their recorder's standby is removed
 
-**Known issue.** It takes a node whose recorder was another node's second machine. If that machine dies and is removed, the next lost disk takes the entries, however much later.
+It takes a node whose recorder was another node's second machine. If that machine dies and is removed, the next lost disk takes the entries, however much later.
 
 **Found by** a model testing the fix of [L3551](L3551.md), on bc15efe4. Release 0.5.0 copies nothing again.
 
@@ -14,6 +14,8 @@
 
 **Cause.** A recorder's copies are on that machine alone, and not on its partner. `Loaded::ever_witnessed` counts a removed standby only against its own node, so nobody compares with the nodes that it was a witness of. By reading, so it is with the copies that a witness's standby has fetched again.
 
-**A fix to try.** Count a witness's removed standby as a witness that is gone.
+**Fix.** A machine notes each machine that is gone, and a witness's removed standby is one.
 
-**Test.** `a_recorders_standby_is_removed` in `bugs/cases/l3720_entries_that_are_not_copied_again.py`.
+**Cost.** After `remove-standby`, the witnesses of each node that it was a witness of read that node's whole trail, at up to 2 Mbit/s.
+
+**Test.** `a_recorders_standby_is_removed` in `bugs/cases/l3720_entries_that_are_not_copied_again.py`, which failed without the fix.

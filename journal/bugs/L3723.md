@@ -1,6 +1,6 @@
 # L3723: while a node's standby is down, its recorder does not fetch audit entries again
 
-**Known issue.** It takes a standby that stays down while the recorder and then the active machine lose a disk, however far apart. The entries from the standby's absence are lost.
+It takes a standby that stays down while the recorder and then the active machine lose a disk, however far apart. The entries from the standby's absence are lost.
 
 **Found by** a model testing the fix of [L3551](L3551.md), on bc15efe4. Release 0.5.0 copies nothing again.
 
@@ -14,6 +14,8 @@
 
 **Cause.** `look_up` in `recopy/giving.rs` gives no originals if the map has a standby for the node, since the two "refill each other". One that is down does not.
 
-**A fix to try.** Give the originals. The asker already leaves out those that the partner has, as a third machine.
+**Fix.** A machine gives its originals whether or not it has a partner. The asker keeps those that the partner lacks or does not answer for.
 
-**Test.** `a_standby_is_away` in `bugs/cases/l3720_entries_that_are_not_copied_again.py`.
+**Cost.** Each start of a witness now also compares 5 to 15 s of entries with both machines of such a node, at up to 2 Mbit/s. A new disk reads both whole trails.
+
+**Test.** `a_standby_is_away` in `bugs/cases/l3720_entries_that_are_not_copied_again.py`, which failed without the fix.

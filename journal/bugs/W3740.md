@@ -1,7 +1,5 @@
 # W3740: a node whose sync fails as it starts is restarted on the same disk
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the fix of [W2741](W2741.md).
 
 **Promise.** DSK5 and OPS58: a node never retries a failed write or sync, and stays down after one.
@@ -27,4 +25,8 @@
 | `storage.key.next`, or its folder | It syncs again a second later, and goes on to that key. One that was written by hand has had no other sync. |
 | `tip-0-0.json`, or the data folder after it | It serves on, and logs no error |
 
-**Test.** `bugs/cases/w3740_failed_sync_at_a_start.py`.
+**Fix.** A failed write or sync while the store opens is a `DiskFailure`. So is one in the last fold, and a failed sync of a tip. The two other rows are [W3683](W3683.md).
+
+**Cost.** A node also stays down if SQLite cannot read its file at a start. A full disk at a start still exits with 2, so that a restart follows once there is room.
+
+**Test.** `bugs/cases/w3740_failed_sync_at_a_start.py`, which failed without the fix.

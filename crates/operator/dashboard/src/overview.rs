@@ -238,6 +238,7 @@ impl Overview {
         let mut warnings = Vec::from_iter(slow_warning(&slow));
         warnings.extend(forecasts.iter().filter_map(Forecast::warning));
         warnings.extend(stale_bundles(readings));
+        warnings.extend(fetching_entries(readings));
         warnings.extend(unrecoverable(readings));
         warnings.extend(supply::discards(&links));
         warnings.extend(far.warning());
@@ -312,6 +313,15 @@ fn stale_bundles(readings: &[Readings]) -> Option<String> {
     let names = Some(Vec::from_iter(stale.map(|it| it.name.clone()))).filter(|all| !all.is_empty())?;
     Some(format!(
         "The read-only bundle of {} has an earlier certificate, which a new disk would go back to: install or apply it again",
+        first_few(&names, MAX_NAMED)
+    ))
+}
+
+fn fetching_entries(readings: &[Readings]) -> Option<String> {
+    let all = readings.iter().filter_map(Readings::latest).filter(|it| it.is_fetching_entries);
+    let names = Some(Vec::from_iter(all.map(|it| it.name.clone()))).filter(|all| !all.is_empty())?;
+    Some(format!(
+        "Some audit entries are on one disk until {} has fetched them: replace no other disk or machine meanwhile",
         first_few(&names, MAX_NAMED)
     ))
 }

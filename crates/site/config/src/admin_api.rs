@@ -245,6 +245,9 @@ pub struct StatusReport {
     /// It has yet to copy the audit entries that only its partner may have.
     #[serde(default)]
     pub is_copying_trail: bool,
+    /// It is fetching audit entries that a lost disk or machine has left on one disk.
+    #[serde(default)]
+    pub is_fetching_entries: bool,
     /// Those raised in the last two minutes, even if they have cleared, so that a scraper misses none.
     #[serde(default)]
     pub recent_alarms: Vec<keybraid_core::Alarm>,

@@ -47,7 +47,7 @@ pub use formats::Formats;
 pub use head::Head;
 pub use index::{AppIndex, Enrolment};
 pub use introduction::Introduction;
-pub use loaded::Loaded;
+pub use loaded::{Loaded, Witnessed};
 pub use map::{MAP_FORMAT, MapLink, MapNode, MapStandby, NetworkMap, STANDBY_SUFFIX};
 pub use mask::{MASK_FILE, SECOND_MASK_FILE, erase_masks_before, parse_mask, wrap_masks};
 pub use order::{Act, Order, Terms};

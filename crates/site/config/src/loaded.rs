@@ -60,6 +60,14 @@ pub struct Loaded {
     pub(super) is_dropped: bool,
 }
 
+/// What a witness knows of the machines that share a node's audit entries.
+pub struct Witnessed {
+    /// Its standby and its witnesses' machines, if they are gone or may be. The first machine stands for a whole node.
+    pub gone: BTreeSet<MachineId>,
+    /// The nodes that it is or has been a witness of. A retired one's settings are no longer there to say so.
+    pub witness_of: BTreeSet<NodeId>,
+}
+
 impl Loaded {
     /// Shared files that are not as they were signed are used for now, and mended from other nodes.
     pub fn read(settings_path: &Path) -> Result<Self> {
@@ -471,18 +479,27 @@ impl Loaded {
         self.folder.text(self.path_of(file)).ok().filter(|text| sha256_hex(text) == digest)
     }
 
-    /// The other nodes that this one is or has been a witness of, or may be since their settings are not signed. Each has
-    /// those of its witnesses that are gone, or may be, and itself if its standby has been removed. It reads the disk.
-    pub fn ever_witnessed(&self) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+    /// The other nodes that this one is or has been a witness of, or may be since their settings are not signed. It reads
+    /// the disk.
+    pub fn ever_witnessed(&self) -> BTreeMap<NodeId, Witnessed> {
         let records = self.folder.reader(self.path_of(SharedFile::Records), 0);
         let records = io::BufReader::new(records.unwrap_or_else(|_| Box::new(io::empty())));
-        let mut all = witness_lists(records, &self.ids);
+        let all = witness_lists(records, &self.ids);
         let may_list =
             |lists: &[Vec<NodeId>], node| lists.is_empty() || lists.iter().flatten().any(|it| *it == node);
-        all.retain(|node, lists| *node != self.core.id && may_list(lists, self.core.id));
-        let gone = |lists| self.machines.gone.iter().copied().filter(move |it| may_list(lists, *it));
-        let alone = |node| self.core.topology.removed_standbys.contains(&node).then_some(node);
-        all.iter().map(|(node, lists)| (*node, gone(lists).chain(alone(*node)).collect())).collect()
+        let standbys = self.core.topology.removed_standbys.iter().map(|it| MachineId::first(*it).partner());
+        let all_gone =
+            Vec::from_iter(self.machines.gone.iter().map(|it| MachineId::first(*it)).chain(standbys));
+        let gone = |node, lists| {
+            all_gone.iter().copied().filter(|it| it.node == node || may_list(lists, it.node)).collect()
+        };
+        let witness_of = |node| {
+            let listing = all.iter().filter(move |(_, lists)| lists.iter().flatten().any(|it| *it == node));
+            listing.map(|(other, _)| *other).collect()
+        };
+        let mine = all.iter().filter(|(node, lists)| **node != self.core.id && may_list(lists, self.core.id));
+        mine.map(|(&node, lists)| (node, Witnessed { gone: gone(node, lists), witness_of: witness_of(node) }))
+            .collect()
     }
 
     /// This node's present and former witnesses.

@@ -253,9 +253,20 @@ impl Refill {
         let whole = spawn_blocking(move || Whole::read(&path)).await?;
         let since_ms = whole.until_ms.min(unix_ms()).saturating_sub(CLOCK_SLACK_MS);
         let (name, mut stream) = (config.machine_name(config.me().partner()), self.dial().await?);
+        // A full trail takes no entry that retention has dropped, since that would push out later ones.
+        let (audit, megabytes) = (self.audit.clone(), config.settings.audit.megabytes);
+        let kept_ms = spawn_blocking(move || audit.full_since_ms(megabytes)).await??.unwrap_or(0);
+        let (began_ms, since_ms) = (unix_ms(), since_ms.max(kept_ms));
         let (mut end, mut added) = (u64::MAX, 0);
-        for (time_ms, from) in [(since_ms..u64::MAX, 0), (0..since_ms, whole.partners_end)] {
-            let mut next = Some(from);
+        // Entries that are added after the first page come with their commits. But the partner may store earlier ones again,
+        // so the last pass looks for those from there on.
+        let passes = [
+            (since_ms..u64::MAX, Some(0)),
+            (kept_ms..since_ms, Some(whole.partners_end)),
+            (kept_ms..began_ms, None),
+        ];
+        for (time_ms, first) in passes {
+            let mut next = first.or(Some(end));
             while let Some(from) = next {
                 let ((keys, after, end_now), audit) =
                     (ask(&mut stream, (time_ms.clone(), from)).await?, self.audit.clone());
@@ -266,9 +277,8 @@ impl Refill {
                     sleep(SETTLE).await;
                     added += spawn_blocking(move || audit.merge(keys)).await??;
                 }
-                // Entries that are added after the first page come with their commits.
                 end = end.min(end_now);
-                next = after.filter(|after| *after < end);
+                next = after.filter(|after| first.is_none() || *after < end);
             }
         }
         if added > 0 {

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::ErrorCode;
 
+const READ_OR_WRITE: &str = "read or write";
+
 /// Every one of these is fatal to the node.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -35,6 +37,11 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Whether the kernel may have dropped what was being written, so that no process should try again.
+    pub fn is_failed_write(&self) -> bool {
+        matches!(self, Self::Io { action: "write" | "sync" | "shorten" | "erase" | READ_OR_WRITE, .. })
+    }
+
     pub(crate) fn damaged(path: &Path, cause: impl ToString) -> Self {
         Self::Damaged { path: path.into(), cause: cause.to_string() }
     }
@@ -52,6 +59,9 @@ impl StoreError {
             Some(ErrorCode::NotADatabase) => Self::Foreign(path.into()),
             // Without a code, a row was missing or had the wrong shape.
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::Unknown) | None => Self::damaged(path, error),
+            Some(ErrorCode::SystemIoFailure) => {
+                Self::Io { action: READ_OR_WRITE, path: path.into(), cause: error.to_string() }
+            }
             Some(_) => Self::Io { action: "use", path: path.into(), cause: error.to_string() },
         }
     }

@@ -41,7 +41,7 @@ pub type Records = Vec<(RecordKey, Secret)>;
 /// An open data folder. Dropping it erases whatever is still due to be erased.
 pub struct Store {
     folder: Arc<Folder>,
-    folding: Option<JoinHandle<()>>,
+    folding: Option<JoinHandle<Result<(), StoreError>>>,
 }
 
 impl Store {
@@ -80,7 +80,7 @@ impl Store {
             Folder::open(dir, &seal::Keys::candidates(identity, next)?, retention, &steps)?;
         let folder = Arc::new(folder);
         let shared = folder.clone();
-        let fold = move || shared.keep_folding().unwrap_or_else(|error| tracing::error!("{error}"));
+        let fold = move || shared.keep_folding().inspect_err(|error| tracing::error!("{error}"));
         let thread = thread::Builder::new().name("store-fold".into()).spawn(fold);
         let thread = thread.map_err(StoreError::io("start a thread for", dir))?;
         Ok((Self { folder, folding: Some(thread) }, records))
@@ -149,14 +149,17 @@ impl Store {
     pub fn audit(&self) -> AuditReader {
         AuditReader(self.folder.clone())
     }
+
+    /// As dropping it does, it waits for the last fold. That can fail like a commit.
+    pub fn close(&mut self) -> Result<(), StoreError> {
+        self.folder.close();
+        self.folding.take().and_then(|thread| thread.join().ok()).unwrap_or(Ok(()))
+    }
 }
 
 impl Drop for Store {
     fn drop(&mut self) {
-        if let Some(thread) = self.folding.take() {
-            self.folder.close();
-            let _ = thread.join();
-        }
+        let _ = self.close();
     }
 }
 

@@ -497,6 +497,17 @@ fn a_trail_that_has_lost_its_tip_says_so_once_unless_its_machine_was_replaced() 
     assert_eq!(losses(new_key(&replaced), &first), 0);
 }
 
+#[test]
+fn a_witness_could_not_make_up_an_end_that_the_trail_lacks() {
+    let (dir, revoked) = (tempdir().unwrap(), BTreeSet::new());
+    let (store, owner) = (open(dir.path(), Retention::default()), Owner { key_id: "own", revoked: &revoked });
+    let mut tip = serde_json::to_value(store.audit().tip(None, owner).unwrap()).unwrap();
+    tip["end"] = 1000.into();
+    store.audit().tip(Some(serde_json::from_value(tip).unwrap()), owner).unwrap();
+    let is_old = gaps(&store, AuditQuery::default()).contains(&GapCause::OldDisk);
+    keybraid_bugs::open_bug("W3681", "is believed", || assert!(!is_old, "the witness is believed"));
+}
+
 /// W1561.
 #[test]
 fn no_writer_can_make_an_orderly_stop_look_like_a_crash() {
@@ -513,18 +524,61 @@ fn no_writer_can_make_an_orderly_stop_look_like_a_crash() {
     assert!(late.iter().all(Option::is_some), "a writer was told that its entry is durable");
 }
 
-#[test]
-fn copies_from_another_node_would_not_push_out_a_nodes_own_entries() {
-    let dir = tempdir().unwrap();
-    let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
-    let own = entry(1 << 20, now_ms() - (1 << 20));
-    store.commit(&Batch { writes: vec![], audit: vec![own.clone()] }).unwrap();
-    for round in 0..50 {
+/// Twice what a trail of 1 MB holds.
+fn flood(store: &Store) {
+    for round in 0..60 {
         let copy = |index| AuditEntry { event: AuditEvent::IssuedCopy, unix_ms: now_ms(), ..entry(index, 0) };
         let audit = (round * 2500..(round + 1) * 2500).map(copy).collect();
         store.commit(&Batch { writes: vec![], audit }).unwrap();
-        store.audit().export(&ExportQuery { from: u64::MAX, ..ExportQuery::default() }).unwrap();
+        store.audit().fold().unwrap();
     }
-    let found = search(&store, AuditQuery { id: Some(own.id), ..AuditQuery::default() });
-    keybraid_bugs::open_bug("W2446", "has gone", || assert_eq!(found, [own], "its only own entry has gone"));
+}
+
+/// W2446. Half of the limit holds about 9,000 before compression.
+#[test]
+fn copies_from_another_node_do_not_push_out_a_nodes_latest_own_entries() {
+    for count in [1, 5000, 70_000] {
+        let (dir, start_ms) = (tempdir().unwrap(), now_ms() - (1 << 20));
+        let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
+        record(&store, 0..count, start_ms);
+        flood(&store);
+        let (mut own, copies): (Vec<_>, Vec<_>) =
+            search(&store, AuditQuery::default()).into_iter().partition(|it| it.event == AuditEvent::Issued);
+        own.sort_by_key(|it| it.unix_ms);
+        let latest = Vec::from_iter((count.saturating_sub(5000)..count).map(|index| entry(index, start_ms)));
+        assert!(own.ends_with(&latest), "{} of its {count} own entries are left", own.len());
+        assert!(copies.len() > 50_000, "only {} copies are left", copies.len());
+        assert!(fs::metadata(dir.path().join("store.db")).unwrap().len() < 1_300_000);
+    }
+}
+
+/// L3553. So many later entries follow them that they are outside the machine's own share.
+#[test]
+fn starts_stops_and_gaps_outlast_older_entries_that_were_fetched_after_them() {
+    use GapCause::*;
+    let (dir, keep) = (tempdir().unwrap(), Retention { megabytes: 1, ..Retention::default() });
+    let (start_ms, yesterday_ms) = (now_ms(), now_ms() - 86_400_000);
+    open(dir.path(), keep).note_stop().unwrap();
+    drop(open(dir.path(), keep));
+    let store = open(dir.path(), keep);
+    store.note_rollback().unwrap();
+    record(&store, 0..20_000, now_ms() + 1);
+    let since = || AuditQuery { since_ms: Some(start_ms), ..AuditQuery::default() };
+    let runs = || {
+        let query = AuditQuery { events: Some(vec!["started".into(), "stopped".into()]), ..since() };
+        let page = store.audit().query(&query).unwrap();
+        Vec::from_iter(page.events.into_iter().map(|(_, event)| event))
+    };
+    let before = runs();
+    assert!(before.len() >= 3);
+    for page in 0..60 {
+        let fetched = (0..2500).map(|index| entry((1 << 20) + page * 2500 + index, yesterday_ms));
+        store.audit().add_as_copies(fetched.collect()).unwrap();
+    }
+    let blocks = export(&store);
+    assert!(blocks[0].first > 90_000, "the trail has not turned over");
+    assert_eq!(runs(), before);
+    let earlier = AuditQuery { id: Some(entry(0, 0).id), until_ms: Some(start_ms), ..since() };
+    assert!(gaps(&store, earlier).ends_with(&[Beginning, Crash, OldDisk]));
+    assert!(matches!(findings(&[&blocks])[..], [Finding::RolledBack { .. }]));
 }

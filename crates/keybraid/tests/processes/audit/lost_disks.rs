@@ -150,3 +150,78 @@ async fn an_entry_gets_its_second_disk_again_when_its_standby_is_removed() {
     fleet.admin("remove-standby east --force").succeeds();
     is_on_two_disks(&fleet, &key, "delivered", "east").await;
 }
+
+/// L3551.
+#[tokio::test]
+async fn a_retired_nodes_entry_outlives_the_disks_that_have_copies() {
+    let mut fleet = Fleet::start(SMALL).await;
+    have_compared(&fleet).await;
+    let key = rekey(&fleet).await;
+    is_on_two_disks(&fleet, &key, "issued", "west").await;
+    fleet.admin("revoke alice").succeeds();
+    fleet.kill(&["west"]);
+    fleet.admin("retire-node west --force").succeeds();
+    for nth in [0, 1, 0] {
+        let two = eventually(async || {
+            let mut holders = holders(&fleet, &key, "issued");
+            holders.dedup();
+            if holders.len() > 1 { Ok(holders) } else { Err(format!("only {holders:?} have it")) }
+        });
+        let machine = two.await[nth];
+        lose_disk(&mut fleet, machine, None).await;
+    }
+}
+
+/// L3551. The witnesses ask the node before it has heard of the removal.
+#[tokio::test]
+async fn a_witness_that_hears_of_a_removal_before_the_node_does_asks_again() {
+    let mut fleet = Fleet::start(&SMALL.replace("apps = [\"bob", "standby = true, apps = [\"bob")).await;
+    fleet.admin("hand-over east --to east").succeeds();
+    have_compared(&fleet).await;
+    let key = rekey(&fleet).await;
+    fleet.kill(&["east.standby"]);
+    // It takes no edition that it cannot store.
+    let obstacle = fleet.folder("east").join("node.toml.pending");
+    fs::create_dir(&obstacle).unwrap();
+    fleet.admin("remove-standby east --force");
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    fs::remove_dir(obstacle).unwrap();
+    fleet.admin("sync").succeeds();
+    is_on_two_disks(&fleet, &key, "delivered", "east").await;
+}
+
+/// L2311. A machine that does not answer keeps the comparison from ending.
+#[tokio::test]
+async fn the_status_warns_until_a_new_disk_has_fetched_its_entries() {
+    let mut fleet = Fleet::start(SMALL).await;
+    let key = rekey(&fleet).await;
+    let recorder = is_on_two_disks(&fleet, &key, "issued", "west").await;
+    let bystander = MACHINES.into_iter().find(|it| ![recorder, "west"].contains(it)).unwrap();
+    fleet.kill(&[bystander, "west"]);
+    fs::remove_dir_all(fleet.folder("west").join("data")).unwrap();
+    fleet.revive(&["west"]);
+    let warns =
+        |fleet: &Fleet| run_in(&fleet.dir, "status").stdout.contains("on one disk until west has fetched");
+    until("it warns", async || warns(&fleet)).await;
+    fleet.revive_and_wait(&[bystander]).await;
+    until("it has finished", async || !warns(&fleet)).await;
+}
+
+/// W2457.
+#[tokio::test]
+async fn a_lone_machine_that_an_operator_has_replaced_passes_verify() {
+    let mut fleet = Fleet::start(SMALL).await;
+    have_compared(&fleet).await;
+    let dir = fleet.dir.clone();
+    let verify = || audit(&format!("verify --dir {}", dir.display()));
+    until("its witnesses have its trail's end", async || verify().code == Some(0)).await;
+    fleet.kill(&["west"]);
+    fleet.admin("replace west --force");
+    fleet.install(&dir, "west");
+    rekey(&fleet).await;
+    until("it records that", async || verify().stdout.contains("an operator replaced the machine")).await;
+    until("it passes", async || verify().code == Some(0)).await;
+
+    lose_disk(&mut fleet, "west", None).await;
+    until("an emptied disk fails", async || verify().stdout.contains("a start from an old disk")).await;
+}

@@ -155,6 +155,7 @@ impl Ring {
             has_applications: true,
             has_new_disk: false,
             is_copying_trail: false,
+            is_fetching_entries: false,
             gateway: Default::default(),
             recent_alarms: Vec::new(),
             nodes: self.names.len(),

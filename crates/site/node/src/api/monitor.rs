@@ -65,6 +65,7 @@ impl Api {
             refused,
             has_new_disk: self.disk.is_new,
             is_copying_trail,
+            is_fetching_entries: self.disk.recopy.is_fetching(),
             gateway: self.gateway_report(),
             ..report
         })

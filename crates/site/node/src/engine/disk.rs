@@ -31,6 +31,7 @@ impl From<StoreError> for DiskFailure {
 pub struct Disk {
     jobs: mpsc::Sender<Job>,
     workers: Vec<Worker>,
+    shared: Arc<Shared>,
     next_sync: Arc<Mutex<NextSync>>,
 }
 
@@ -76,7 +77,7 @@ impl Disk {
             queue: Mutex::new(queue),
         });
         let workers = (0..COMMITS_IN_FLIGHT).map(|_| Worker::start(shared.clone(), engine.clone()));
-        Ok(Self { jobs, workers: workers.collect::<Result<_, _>>()?, next_sync })
+        Ok(Self { jobs, workers: workers.collect::<Result<_, _>>()?, shared, next_sync })
     }
 
     /// The next commit to end will not wake the engine, which must call [`end_quiet`](Self::end_quiet) before its next turn.
@@ -105,7 +106,8 @@ impl Disk {
     pub fn close(self) -> Result<(), DiskFailure> {
         let threads = Vec::from_iter(self.workers.into_iter().map(|worker| worker.thread));
         let outcomes = Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect(NO_PANIC)));
-        outcomes.into_iter().try_for_each(|outcome| outcome.map_err(DiskFailure))
+        let closed = Arc::into_inner(self.shared).expect("its threads have ended").store.close();
+        outcomes.into_iter().chain([closed]).try_for_each(|outcome| outcome.map_err(DiskFailure))
     }
 }
 
@@ -164,6 +166,8 @@ impl Shared {
                 Ok(Some(Event::Machine(keybraid_core::Event::TrailRead { time_ms, from, entries, next })))
             }
             Job::Note(event) => store.audit().record([event]).map(|()| None),
+            // The ends that its witnesses keep tell a replaced machine from one whose disk was emptied.
+            Job::NoteRollback if store.audit().is_new() => Ok(None),
             Job::NoteRollback => store.note_rollback().map(|()| None),
             Job::NoteStop => store.note_stop().map(|()| None),
         }

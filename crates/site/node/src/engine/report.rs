@@ -59,6 +59,7 @@ impl Engine {
             has_applications: config.directory.applications_here > 0,
             has_new_disk: false,
             is_copying_trail: false,
+            is_fetching_entries: false,
             gateway: Default::default(),
             recent_alarms,
             nodes: config.names().len(),

@@ -1,8 +1,9 @@
 //! Answers a machine that may have lost entries.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keybraid_config::Loaded;
 use keybraid_core::{AuditEntry, AuditEvent, MachineId, NodeId};
 use keybraid_store::AuditReader;
@@ -53,7 +54,9 @@ fn look_up(
             entries.iter_mut().for_each(|entry| entry.unix_ms = redate(entry.unix_ms, now_ms, came_ms));
             Ok(Answer::HasEach(audit.has_each(&entries)?))
         }
-        Question::Entries { of, time_ms, from, now_ms } => {
+        Question::Entries { of, time_ms, from, edition, now_ms } => {
+            // It would not know who its witnesses are, or that a second copy has gone.
+            ensure!(config.revision.edition >= edition, "the caller has a later edition");
             let (me, witnesses) = (config.core.id, config.witnesses_so_far());
             let (mut entries, next) = match of == caller || of == me && witnesses.contains(&caller) {
                 true => {
@@ -62,24 +65,42 @@ fn look_up(
                 }
                 false => Default::default(),
             };
-            entries.retain(|entry| match entry.event.original() {
-                Some(event) => may_have_recorded(config, of, event, entry),
-                // A node's two machines refill each other.
-                None => of == me && !config.has_standby(me),
+            let shares_copies = LazyCell::new(|| of == me || config.ever_witnessed().contains_key(&of));
+            let mut holders = if of == me { witnesses } else { BTreeSet::new() };
+            entries.retain(|entry| {
+                let Some(event) = entry.event.original() else { return of == me };
+                let homes = homes(config, event, entry);
+                if homes.contains(&of) {
+                    return true;
+                }
+                // A node that is gone leaves its entries to whichever has copies, and so to that one's witnesses.
+                let is_left = homes.iter().any(|it| config.machines.gone.contains(it));
+                let is_given =
+                    (is_left || of != me && may_have_stood_in(config, of, event, entry)) && *shares_copies;
+                if is_given {
+                    holders.extend(homes);
+                }
+                is_given
             });
             entries.iter_mut().for_each(|entry| entry.unix_ms = redate(entry.unix_ms, came_ms, now_ms));
-            let holders = witnesses.into_iter().filter(|it| of == me && !config.machines.gone.contains(it));
+            let holders = holders.into_iter().filter(|it| !config.machines.gone.contains(it));
             Ok(Answer::Entries { entries, next, holders: holders.collect() })
         }
     }
 }
 
-/// A copy does not say which node it came from. That is one at which its caller has lived, revoked since or not.
-fn may_have_recorded(config: &Loaded, node: NodeId, event: AuditEvent, copy: &AuditEntry) -> bool {
+/// A copy does not say which node it came from. Those at which its caller has lived, revoked since or not.
+fn homes(config: &Loaded, event: AuditEvent, copy: &AuditEntry) -> Vec<NodeId> {
     if event == AuditEvent::Issued {
-        return copy.id.origin().is_some_and(|(source, _)| source == node);
+        return copy.id.origin().map(|(source, _)| source).into_iter().collect();
     }
-    let history = config.core.moves.of(&copy.slave);
-    config.directory.last_home(&copy.slave) == Some(node)
-        || history.is_some_and(|it| it.home == node || it.earlier.iter().any(|stay| stay.node == node))
+    let history = config.core.moves.of(&copy.slave).into_iter();
+    let moved = history.flat_map(|it| it.earlier.iter().map(|stay| stay.node).chain([it.home]));
+    moved.chain(config.directory.last_home(&copy.slave)).collect()
+}
+
+/// A recovery node is among a slave's homes only once an operator has ended the stay. A revoked slave's is not known.
+fn may_have_stood_in(config: &Loaded, node: NodeId, event: AuditEvent, copy: &AuditEntry) -> bool {
+    let is_refuge = config.core.moves.refuges.of(&copy.slave).is_some_and(|it| it.node == node);
+    event == AuditEvent::Delivered && (is_refuge || config.directory.find(&copy.slave).is_none())
 }

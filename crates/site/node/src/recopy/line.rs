@@ -26,11 +26,12 @@ const MESSAGE_LIMIT: Duration = Duration::from_secs(300);
 /// Times are by the asker's clock, which reads `now_ms`.
 #[derive(Serialize, Deserialize)]
 pub enum Question {
-    /// A page of that node's, from the entry of this number.
+    /// A page of that node's, from the entry of this number. A machine that lacks this edition does not answer.
     Entries {
         of: NodeId,
         time_ms: Range<u64>,
         from: u64,
+        edition: u64,
         now_ms: u64,
     },
     HasEach {
@@ -41,7 +42,7 @@ pub enum Question {
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
-    /// `holders` are the other nodes that may have copies.
+    /// `holders` are the other nodes that may have these entries.
     Entries {
         entries: Vec<AuditEntry>,
         next: Option<u64>,

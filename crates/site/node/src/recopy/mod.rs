@@ -3,7 +3,8 @@
 //! No start knows that its disk is the last. So a machine notes how late its trail is whole, and each run compares the time
 //! since then, or all time if its disk is new or old. It asks its node's witnesses for that node's entries, and each node
 //! that it is a witness of for that node's own. It keeps, as copies, those that no third machine has. When a node's
-//! standby or one of its witnesses is gone for good, its remaining witnesses compare all time with it.
+//! standby, or a machine of one of its witnesses, is gone for good, its remaining witnesses compare all time with it. So do they
+//! when a node that it was a witness of is gone, whose entries then count as its own.
 //!
 //! This has connections of its own, at a low rate, and the engine has no part in it.
 
@@ -15,6 +16,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
@@ -56,6 +58,7 @@ pub struct Recopy {
     audit: AuditReader,
     /// Held while it answers, so that all callers share one rate.
     giving: Arc<Mutex<()>>,
+    is_fetching: Arc<AtomicBool>,
 }
 
 impl Recopy {
@@ -64,10 +67,16 @@ impl Recopy {
         audit: AuditReader,
         data: &Path,
         callers: mpsc::Receiver<(MachineId, Stream)>,
-    ) {
-        let recopy = Self { config, audit, giving: Arc::default() };
+    ) -> Self {
+        let recopy = Self { config, audit, giving: Arc::default(), is_fetching: Arc::default() };
         tokio::spawn(recopy.clone().answer(callers));
-        tokio::spawn(recopy.keep_whole(data.into()));
+        tokio::spawn(recopy.clone().keep_whole(data.into()));
+        recopy
+    }
+
+    /// Whether it has found entries that were on one disk, and has yet to finish comparing.
+    pub fn is_fetching(&self) -> bool {
+        self.is_fetching.load(Ordering::Relaxed)
     }
 
     async fn keep_whole(mut self, data: Arc<Path>) -> Result<()> {
@@ -109,13 +118,15 @@ impl Recopy {
 
     async fn take_all(&self, owed: &Owed) {
         let (config, mut pause) = (self.config.borrow().clone(), RETRY_AFTER[0]);
+        let gone = config.machines.gone.clone();
         let witnessed =
             spawn_blocking(move || config.ever_witnessed()).await.expect("reading does not panic");
         let nodes = Vec::from_iter(witnessed.keys().copied());
-        owed.add_for_gone(&witnessed, &self.sources(&nodes), unix_ms());
+        owed.add_for_gone(&witnessed, &gone, &self.sources(&nodes), unix_ms());
         loop {
             let due = owed.still_due(&self.sources(&nodes));
             if due.is_empty() {
+                self.is_fetching.store(false, Ordering::Relaxed);
                 return tracing::info!("the audit trail has been compared with those that keep copies of it");
             }
             let mut has_failed = false;
@@ -150,11 +161,15 @@ impl Recopy {
         let (mut line, mut next, mut added) = (Line::dial(config.clone(), machine).await?, Some(0), 0);
         // A full trail takes no entry that retention has dropped or would, since that would push out later ones. One that
         // fills meanwhile goes on, since the latest entries come last.
-        let (mut thirds, full_since_ms) = (None, self.full_since_ms().await?);
-        let time_ms = time_ms.start.max(full_since_ms.unwrap_or(0)).min(time_ms.end)..time_ms.end;
+        let (mut passed_over, full_since_ms) = (BTreeSet::from([machine]), self.full_since_ms().await?);
+        // Until it had this edition, that machine may have gone on counting on one that is gone.
+        let until_ms = if time_ms.start == 0 { unix_ms() } else { time_ms.end };
+        let time_ms = time_ms.start.max(full_since_ms.unwrap_or(0)).min(until_ms)..until_ms;
+        let edition = config.revision.edition;
         while let Some(from) = next {
             let began = Instant::now();
-            let question = Question::Entries { of, time_ms: time_ms.clone(), from, now_ms: unix_ms() };
+            let question =
+                Question::Entries { of, time_ms: time_ms.clone(), from, edition, now_ms: unix_ms() };
             let Answer::Entries { mut entries, next: after, holders } = line.ask(&question).await? else {
                 bail!("it has answered another question");
             };
@@ -163,17 +178,17 @@ impl Recopy {
             let audit = self.audit.clone();
             let mut entries =
                 spawn_blocking(move || audit.has_each(&entries).map(|has| lacking(entries, &has))).await??;
-            let thirds = thirds.get_or_insert_with(|| {
-                let nodes = holders.into_iter().chain([of]);
-                Vec::from_iter(nodes.flat_map(|it| config.other_machines(it)).filter(|it| *it != machine))
-            });
-            for third in thirds.clone() {
+            // A node's other machine is the likeliest to have them.
+            let nodes = [of].into_iter().chain(holders.into_iter().filter(|it| *it != of));
+            let thirds =
+                nodes.flat_map(|it| config.other_machines(it)).filter(|it| !passed_over.contains(it));
+            for third in Vec::from_iter(thirds) {
                 if entries.is_empty() {
                     break;
                 }
                 match timeout(THIRD_ANSWERS_WITHIN, self.ask_third(third, &entries)).await {
                     Ok(Ok(has)) => entries = lacking(entries, &has),
-                    _ => thirds.retain(|it| *it != third),
+                    _ => _ = passed_over.insert(third),
                 }
             }
             if full_since_ms.is_some() {
@@ -181,6 +196,7 @@ impl Recopy {
                 entries.retain(|entry| entry.unix_ms >= since_ms);
             }
             added += entries.len();
+            self.is_fetching.fetch_or(added > 0, Ordering::Relaxed);
             let audit = self.audit.clone();
             spawn_blocking(move || audit.add_as_copies(entries)).await??;
             next = after.filter(|after| *after > from);

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use keybraid_core::NodeId;
+use keybraid_config::Witnessed;
+use keybraid_core::{MachineId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Source;
@@ -28,8 +29,11 @@ struct Noted {
     /// But for the periods.
     whole_until_ms: u64,
     periods: Vec<Period>,
-    /// Each node with a witness of it that is gone, or with itself for its standby, if the periods allow for that.
-    gone: Option<BTreeSet<(NodeId, NodeId)>>,
+    /// Each node with a machine that shared its entries and is gone, if the periods allow for that.
+    gone: Option<BTreeSet<(NodeId, MachineId)>>,
+    /// Each node with one that it has been a witness of.
+    #[serde(default)]
+    witness_of: BTreeSet<(NodeId, NodeId)>,
 }
 
 pub struct Owed {
@@ -60,15 +64,22 @@ impl Owed {
     }
 
     /// A witness or a standby that has gone since the last call may have had the second copy of a node's entries of any time.
+    /// And a node may now have the only copy of the entries of one that it was a witness of.
     pub(super) fn add_for_gone(
         &self,
-        witnessed: &BTreeMap<NodeId, BTreeSet<NodeId>>,
+        witnessed: &BTreeMap<NodeId, Witnessed>,
+        all_gone: &BTreeSet<NodeId>,
         sources: &[Source],
         now_ms: u64,
     ) {
-        let Noted { periods, gone, .. } = &mut *self.noted();
-        let pairs = witnessed.iter().flat_map(|(node, gone)| gone.iter().map(|witness| (*node, *witness)));
-        let now = BTreeSet::from_iter(pairs);
+        let Noted { periods, gone, witness_of, .. } = &mut *self.noted();
+        let mut now = BTreeSet::new();
+        for (node, it) in witnessed {
+            now.extend(it.gone.iter().map(|machine| (*node, *machine)));
+            witness_of.extend(it.witness_of.iter().map(|other| (*node, *other)));
+        }
+        let left = witness_of.iter().filter(|(_, other)| all_gone.contains(other));
+        now.extend(left.map(|(node, other)| (*node, MachineId::first(*other))));
         let Some(before) = gone.replace(now.clone()) else { return };
         let nodes = BTreeSet::from_iter(now.difference(&before).map(|(node, _)| *node));
         if nodes.is_empty() {

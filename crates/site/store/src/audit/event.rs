@@ -44,6 +44,7 @@ impl Event {
         "exported",
         "imported",
         "voided",
+        Self::REPLACED,
         Self::STARTED,
         Self::STOPPED,
         Self::UNWITNESSED,
@@ -52,6 +53,8 @@ impl Event {
         "restarted",
         "rolled-back",
     ];
+    /// The witnesses knew another trail, of a machine that an operator has replaced with this one.
+    pub(crate) const REPLACED: &str = "replaced";
     pub(crate) const STARTED: &str = "started";
     pub(crate) const STOPPED: &str = "stopped";
     /// The trail was read before this run's witnesses had checked it, so it may lack its end or its beginning.

@@ -3,9 +3,11 @@
 //! A machine stores its partner's old entries after the new ones that it gets while it copies them. The chain can only
 //! lose its start, so those new ones are stored again at its end as they leave.
 
+use std::ops::Range;
+
+use super::Entry;
 use super::rows::{Row, Rows};
-use super::table::{DAY_MS, decode};
-use super::{Entry, Event};
+use super::table::decode;
 
 /// Older entries are looked for at places this many to the trail, so a short copy causes no repeats.
 const PLACES: u64 = 128;
@@ -14,27 +16,29 @@ const PLACES: u64 = 128;
 const LEAST_PROBES: u64 = 16;
 
 impl Rows<'_> {
-    /// Those of the `leaving` rows' entries that are later than a whole block among those from number `start` on.
-    pub fn later_entries(&self, leaving: &[Row], start: u64, now_ms: u64) -> rusqlite::Result<Vec<Entry>> {
+    /// Those of the `leaving` rows' entries that are later than a whole block among those from number `start` on, or that
+    /// are within the machine's [own share](super::own), which begins at `own_ms.start`.
+    ///
+    /// None is from `own_ms.end` on, since a date that is far ahead would keep its entry for ever.
+    pub fn later_entries(
+        &self,
+        leaving: &[Row],
+        start: u64,
+        own_ms: Range<u64>,
+    ) -> rusqlite::Result<Vec<Entry>> {
         let (stride, mut older_ms, mut later) = ((self.head.end - start) / PLACES, u64::MAX, Vec::new());
         let probes = (self.head.copied_until.saturating_sub(start) / stride.max(1)).max(LEAST_PROBES);
         for probe in (1..=probes).filter(|_| stride > 0 && !leaving.is_empty()) {
             older_ms = self.holding(start + probe * stride)?.map_or(older_ms, |row| row.max_ms.min(older_ms));
         }
-        // A date that is further ahead would keep its entry for ever.
-        let is_later = |entry: &Entry| entry.unix_ms() > older_ms && entry.unix_ms() < now_ms + DAY_MS;
-        for row in leaving.iter().filter(|row| row.max_ms > older_ms) {
+        let is_kept = |entry: &Entry| {
+            (older_ms.saturating_add(1)..own_ms.end).contains(&entry.unix_ms())
+                || !entry.is_copy() && own_ms.contains(&entry.unix_ms())
+        };
+        for row in leaving.iter().filter(|row| row.max_ms > older_ms || row.max_ms >= own_ms.start) {
             let entries = self.body(row)?.map_or(Vec::new(), |body| decode(&body));
-            later.extend(entries.into_iter().filter(|entry| is_later(entry) && can_move(entry)));
+            later.extend(entries.into_iter().filter(is_kept));
         }
         Ok(later)
-    }
-}
-
-/// A start, a stop or a gap says something of the entries beside it.
-fn can_move(entry: &Entry) -> bool {
-    match entry {
-        Entry::Event(event) => event.kind != Event::STARTED && event.kind != Event::STOPPED,
-        other => !other.is_gap(),
     }
 }

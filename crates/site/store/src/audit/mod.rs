@@ -3,11 +3,13 @@
 //!
 //! Entries are numbered from 0 and kept in blocks. Each block's hash covers the one before it.
 
+mod again;
 mod attest;
 mod census;
 mod event;
 mod later;
 pub(crate) mod loss;
+mod own;
 mod reader;
 mod recopy;
 mod refusals;
@@ -78,6 +80,11 @@ impl Entry {
             | Self::Restarted { unix_ms }
             | Self::RolledBack { unix_ms } => *unix_ms,
         }
+    }
+
+    /// Whether it is another node's.
+    fn is_copy(&self) -> bool {
+        matches!(self, Self::Key(key) if key.event.original().is_some())
     }
 
     /// Whether entries from before this one may be missing.

@@ -13,6 +13,8 @@ use crate::StoreError;
 
 /// An entry whose dates differ by more is only kept twice.
 const CLOCK_SLACK_MS: u64 = 2000;
+/// The places at which a full trail's oldest entries are looked for.
+const PROBES: u64 = 16;
 
 impl AuditReader {
     /// As [`keys`](Self::keys), for the events that a recorder copies, with the copies.
@@ -58,8 +60,17 @@ impl AuditReader {
         let oldest = rows.holding(rows.head.start).map_err(StoreError::sqlite(&database.path))?;
         // A trail that loses entries only by their age may have much room.
         let is_half_used = |position| rows.head.bytes - position >= u64::from(megabytes) * 500_000;
-        let oldest = oldest.filter(|row| rows.head.start > 0 && is_half_used(row.position));
-        Ok(oldest.map(|row| row.max_ms.saturating_add(CLOCK_SLACK_MS)))
+        let Some(first) = oldest.filter(|row| rows.head.start > 0 && is_half_used(row.position)) else {
+            return Ok(None);
+        };
+        // Entries that were fetched are older than those ahead of them.
+        let (stride, mut oldest_ms) = ((rows.head.end - rows.head.start).div_ceil(PROBES), first.max_ms);
+        for probe in 1..PROBES {
+            let row =
+                rows.holding(rows.head.start + probe * stride).map_err(StoreError::sqlite(&database.path))?;
+            oldest_ms = row.map_or(oldest_ms, |row| row.max_ms.min(oldest_ms));
+        }
+        Ok(Some(oldest_ms.saturating_add(CLOCK_SLACK_MS)))
     }
 
     /// No other node's entry is added as if it were this node's own.

@@ -75,6 +75,8 @@ impl AuditQuery {
     pub fn search(&self, block: Block, previous_ms: u64, page: &mut AuditPage) {
         let numbered = (block.first..block.end()).zip(block.entries);
         for (number, entry) in numbered.filter(|(number, _)| *number >= self.from) {
+            // The block before one that was stored again says nothing of it.
+            let (entry, previous_ms) = entry.original().map_or((entry, previous_ms), |entry| (entry, 0));
             let (unix_ms, until_ms) = (entry.unix_ms(), self.until_ms.unwrap_or(u64::MAX));
             let is_in_time = (self.since_ms.unwrap_or(0)..until_ms).contains(&unix_ms);
             match entry {

@@ -6,6 +6,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::own::OwnShare;
 use super::rows::{self, Piece, Row, Rows};
 use super::{Encoded, Entry, Hash, Retention, Stored};
 use crate::seal::Sealer;
@@ -41,12 +42,23 @@ pub struct Head {
     pub running_ms: u64,
     /// Where the last entries that were copied from a partner end. Until then, the trail is not in the order of its dates.
     pub copied_until: u64,
+    #[serde(skip)]
+    own: OwnShare,
 }
 
 impl Head {
     pub fn new() -> Self {
         let id = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
-        Self { id, end: 0, hash: Hash::default(), bytes: 0, start: 0, running_ms: 0, copied_until: 0 }
+        Self {
+            id,
+            end: 0,
+            hash: Hash::default(),
+            bytes: 0,
+            start: 0,
+            running_ms: 0,
+            copied_until: 0,
+            own: OwnShare::default(),
+        }
     }
 
     /// Returns the new rows, which have yet to be sealed. The `max_ms` of each is at least `least_ms`.
@@ -84,7 +96,7 @@ impl Head {
     /// It drops `pace` bytes and a few blocks at most, and works off anything more over several folds.
     ///
     /// A block is old only when the wall clock and the running time both say so, since the first can jump.
-    /// [Later entries](super::later) are stored again, unless the disk `needs_room` at once.
+    /// [Later entries](super::later), and the latest of [its own](super::own), are stored again, unless the disk `needs_room` at once.
     pub fn trim(
         &mut self,
         connection: &Connection,
@@ -94,7 +106,8 @@ impl Head {
         pace: u64,
         needs_room: bool,
     ) -> rusqlite::Result<bool> {
-        let min_position = self.bytes.saturating_sub(u64::from(keep.megabytes) * 1_000_000);
+        let limit_bytes = u64::from(keep.megabytes) * 1_000_000;
+        let min_position = self.bytes.saturating_sub(limit_bytes);
         let keep_ms = u64::from(keep.days) * DAY_MS;
         let (mut start, mut oldest, mut extra) = (self.start, None, 0);
         let (rows, mut early) = (Rows { connection, sealer, head: self }, Vec::new());
@@ -110,15 +123,17 @@ impl Head {
             early.extend((!is_old && !needs_room).then_some(row));
             Ok(ControlFlow::Continue(()))
         })?;
-        let later = rows.later_entries(&early, start, now_ms)?;
+        let own = if early.is_empty() { self.own } else { self.own.renew(&rows, limit_bytes)? };
+        let own_ms = own.since_ms.max(now_ms.saturating_sub(keep_ms))..now_ms + DAY_MS;
+        let later = rows.later_entries(&early, start, own_ms)?;
         // Anything after a stop would make it look like a crash.
-        if start == self.start || !later.is_empty() && rows.ends_with_a_stop()? {
+        let must_wait = !later.is_empty() && rows.ends_with_a_stop()?;
+        let last_ms = if later.is_empty() { 0 } else { rows.last()?.map_or(0, |row| row.max_ms) };
+        self.own = own;
+        if start == self.start || must_wait {
             return Ok(false);
         }
-        if !later.is_empty() {
-            let last_ms = rows.last()?.map_or(0, |row| row.max_ms);
-            self.store_again(connection, sealer, &later, last_ms)?;
-        }
+        self.store_again(connection, sealer, &later, last_ms)?;
         self.start = start;
         for delete in ["DELETE FROM audit WHERE first < ?", "DELETE FROM audit_seals WHERE first < ?"] {
             connection.prepare_cached(delete)?.execute([clamp(start)])?;
@@ -134,12 +149,14 @@ impl Head {
         entries: &[Entry],
         last_ms: u64,
     ) -> rusqlite::Result<()> {
-        let encode = |entry| postcard::to_stdvec(&Stored::from(entry)).expect("plain data serialises");
+        let encode = |entry: &Entry| {
+            postcard::to_stdvec(&Stored::from(&entry.to_store_again())).expect("plain data serialises")
+        };
         let bytes = Vec::from_iter(entries.iter().map(encode));
         let encoded = entries.iter().zip(&bytes).map(|(it, bytes)| Encoded {
             bytes,
             unix_ms: it.unix_ms(),
-            is_gap: false,
+            is_gap: it.original().as_ref().unwrap_or(it).is_gap(),
         });
         let added = self.append(connection, &Vec::from_iter(encoded), last_ms)?;
         added.iter().try_for_each(|row| row.seal(connection, sealer, self.id))

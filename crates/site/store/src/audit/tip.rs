@@ -9,7 +9,7 @@ use keybraid_core::MachineId;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{AuditQuery, AuditReader, GapCause, Hash};
+use super::{AuditQuery, AuditReader, Event, GapCause, Hash};
 use crate::StoreError;
 use crate::folder::sync_dir;
 use crate::seal::TAG_BYTES;
@@ -52,7 +52,10 @@ impl AuditReader {
         let is_predecessors = |it: &Tip| {
             it.owner != tip.owner && it.key_id.as_ref().is_none_or(|key| machine.revoked.contains(key))
         };
-        let Some(earlier) = earlier.filter(|it| !is_predecessors(it)) else { return Ok(tip) };
+        let Some(earlier) = earlier else { return Ok(tip) };
+        if is_predecessors(&earlier) {
+            return self.note_replacement().map(|()| self.folded_tip(machine));
+        }
         if self.has(&earlier)? || self.has_noted_loss_of(&earlier)? {
             return Ok(tip);
         }
@@ -64,6 +67,24 @@ impl AuditReader {
         self.0.note_rollback()?;
         self.fold()?;
         Ok(self.folded_tip(machine))
+    }
+
+    /// Whether this run began the trail.
+    pub fn is_new(&self) -> bool {
+        self.0.is_new
+    }
+
+    /// Once, although each witness tells of the earlier trail.
+    fn note_replacement(&self) -> Result<(), StoreError> {
+        let (mut next, events) = (Some(0), Some(vec![Event::REPLACED.into()]));
+        while let Some(from) = next {
+            let page = self.query(&AuditQuery { events: events.clone(), from, ..AuditQuery::default() })?;
+            if !page.events.is_empty() {
+                return Ok(());
+            }
+            next = page.next;
+        }
+        self.record([Event::by_the_node(Event::REPLACED)]).and_then(|()| self.fold())
     }
 
     /// Makes the next [`tip`](Self::tip) cover every commit so far, which it otherwise does within 2 s.
@@ -123,12 +144,13 @@ impl AuditReader {
             (self.tip_file(of), format!("{:512}", serde_json::to_string(tip).expect("plain data")));
         let write = |mut file: File| {
             file.write_all(text.as_bytes())?;
-            file.set_len(text.len() as u64)?;
-            file.sync_data()
+            file.set_len(text.len() as u64).map(|()| file)
         };
         let file = File::options().write(true).create(true).truncate(false).open(&path);
-        file.and_then(write).map_err(StoreError::io("write", &path))?;
-        sync_dir(&self.0.dir)
+        let file = file.and_then(write).map_err(StoreError::io("write", &path))?;
+        self.0.unless_failed(|| {
+            file.sync_data().map_err(StoreError::io("sync", &path)).and_then(|()| sync_dir(&self.0.dir))
+        })
     }
 
     fn tip_file(&self, MachineId { node, side }: MachineId) -> PathBuf {

@@ -32,6 +32,10 @@ pub enum Finding {
     RolledBack {
         number: u64,
     },
+    /// An operator put this machine in another's place, whose trail it lacks.
+    Replaced {
+        number: u64,
+    },
     /// The node lost its disk.
     NewTrail {
         trail: Uuid,
@@ -52,7 +56,7 @@ pub enum Finding {
 impl Finding {
     /// Whether something that was once on the disk is gone or changed.
     pub fn is_break(&self) -> bool {
-        !matches!(self, Self::Restarted { .. })
+        !matches!(self, Self::Restarted { .. } | Self::Replaced { .. })
     }
 
     /// Whether the lines may say something that the node did not. Other breaks only leave gaps.
@@ -83,6 +87,12 @@ impl fmt::Display for Finding {
                 write!(
                     f,
                     "entry {number} records a start from an old disk: entries before that start were lost"
+                )
+            }
+            Self::Replaced { number } => {
+                write!(
+                    f,
+                    "entry {number} records that an operator replaced the machine, whose trail ended with it"
                 )
             }
             Self::Unsigned { was_signed: true } => f.write_str("the signature has been removed"),
@@ -156,6 +166,10 @@ impl Verifier {
         findings.extend((first..block.end()).zip(&block.entries).filter_map(|(number, entry)| match entry {
             Entry::Restarted { .. } => Some(Finding::Restarted { number, lists_doubt: lists_doubt(number) }),
             Entry::RolledBack { .. } => Some(Finding::RolledBack { number }),
+            Entry::Event(event) if event.kind == Event::REPLACED => Some(Finding::Replaced { number }),
+            _ if matches!(entry.original(), Some(Entry::RolledBack { .. })) => {
+                Some(Finding::RolledBack { number })
+            }
             Entry::Key(_) | Entry::Event(_) | Entry::Created { .. } => None,
         }));
         findings
