@@ -1,6 +1,6 @@
 # L3725: a moved slave that goes on collecting keeps his bare keys from being wrapped
 
-**Known issue.** It is what the fix of [L2410](L2410.md) leaves. While he asks for a key at least every 5 s, only the site has the rest, and they go with both of its disks. `one-copy` is raised meanwhile.
+It is what the fix of [L2410](L2410.md) leaves. While he asks for a key at least every 5 s, only the site has the rest, and they go with both of its disks. `one-copy` is raised meanwhile.
 
 **Found by** a model testing that fix, on bc15efe4. Release 0.5.0 has all of L2410.
 
@@ -14,6 +14,8 @@
 
 **Cause.** `forwarded_at` holds up the wraps (`stock/local/wrapping.rs`) whether or not link key is short. It is one time for the whole node, so by reading one moved slave holds up every other's keys too.
 
-**A fix to try.** Wait only while a forwarded key is itself waiting for link key.
+**Fix.** The wraps wait only after a slave has asked again for a key that was still owed to his node. One who gets each key at his first call holds up none.
 
-**Test.** `bugs/cases/l3725_a_collecting_slave_keeps_keys_bare.py`.
+**Cost.** On short links, wraps can take link key until a slave's first call has failed. While any moved slave is kept waiting, the bare keys of all moved slaves still wait too.
+
+**Test.** `a_moved_slave_that_goes_on_collecting_keeps_no_key_bare` in `crates/lab/sim/tests/scripted/standbys/fire.rs`. The script, which failed without the fix, holds with it.

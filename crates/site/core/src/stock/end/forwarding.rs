@@ -48,8 +48,10 @@ impl End {
                         let is_marked =
                             claim.refuse_single_path && common.ledger.mark_if_laxer(env, untagged);
                         let sighting = if is_marked { Sighting::Marked } else { sighting };
+                        if self.ledger_sync.restoring.owes(claim.id.untagged()) {
+                            common.keepers.forwarded_at = Some(env.now);
+                        }
                         self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
-                        common.keepers.forwarded_at = Some(env.now);
                         shared.send(Sighted(claim, sighting, at));
                         forwarding::tell_time_left(env, &common.ledger, shared, untagged);
                     }

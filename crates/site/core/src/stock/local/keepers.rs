@@ -69,7 +69,7 @@ pub(in crate::stock) struct Keepers {
     faults: Faults,
     /// Until when it counts that a call has been refused for a shortage of pads.
     short_until: Micros,
-    /// When a moved slave last asked for a key that this node is sending on.
+    /// When a moved slave last asked again for a key that this node had yet to bring him.
     pub forwarded_at: Option<Micros>,
 }
 
