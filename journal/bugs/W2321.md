@@ -22,7 +22,7 @@ A recorder that had been replaced stayed in an unguarded view until some later o
 **Cost.** If the recorder restarts after its node has stopped, even with its own disk, that node's moved masters get `catching_up` for new tokens. That lasts until the node is back or retired, or for its [longest lifetime](W2851.md). Calls with no token are served. A change of recorder costs one more view.
 
 **An earlier try.** That fix left a wrong answer after three faults, which the simulator then showed. A guarded site's standby takes over before it has a token, the call is made again there, and the site stops. Its recorder goes back to a copy from between the two tries, and a retry at the new home gets the first try's keys.
-Each deed now says whether its source could have such an heir (`Rider::may_be_superseded`). While a stay is in doubt, only the deeds of a source that had none answer a retry. That costs a byte in each deed of a site with a standby. And while its new tokens are refused anyway, so are its known ones. Deeds that 0.5.0 made say nothing, and are believed as before. With the byte in every deed, a lossy line in `bad_lines.rs` served fewer calls than its test allows.
+Each deed now says whether its source could have such an heir (`Rider::may_be_superseded`). While a stay is in doubt, only the deeds of a source that had none answer a retry. That costs a byte in each deed of a site with a standby. And while its new tokens are refused anyway, so are its known ones. Deeds that 0.5.0 made say nothing, so the new home goes by its map instead, for every deed that it fetches: whether the source has or had a standby. That also refuses known tokens from a time when the standby was away. With the byte in every deed, a lossy line in `bad_lines.rs` served fewer calls than its test allows.
 Its test is `a_retry_gets_no_earlier_trys_keys_from_a_recorder_that_has_gone_back` in `crates/lab/sim/tests/scripted/mid_call/order.rs`, which fails without that.
 
 **Tests.** `a_recorder_that_has_restarted_shows_no_token_to_be_new` and the next in `crates/lab/sim/tests/scripted/moves/tokens.rs`, `the_seed_of_w2321_passes`, and `tokens_in_doubt_are_a_trouble_…` in the dashboard's `overview.rs`.

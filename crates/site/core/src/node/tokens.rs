@@ -123,11 +123,18 @@ impl Node {
 
     /// Each must be from a former home of its master's. This node may lack the token of one of its own keys, if only its
     /// recorder had that when it was lost.
-    pub(crate) fn inherit_tokens(&mut self, now: Now, masters: &[AppName], page: &TokenPage) {
+    pub(crate) fn inherit_tokens(
+        &mut self,
+        now: Now,
+        masters: &[AppName],
+        page: &TokenPage,
+        has_standby: impl Fn(NodeId) -> bool,
+    ) {
         self.set_time(now);
         let moves = self.env.config.moves.clone();
         for (name, value) in &page.facts {
-            let Some((place @ (stock, untagged), deed, name)) = TokenPage::read(name, value, masters) else {
+            let Some((place @ (stock, untagged), mut deed, name)) = TokenPage::read(name, value, masters)
+            else {
                 continue;
             };
             let is_master = deed.facts.issued.as_ref().is_some_and(|it| it.master == name);
@@ -141,6 +148,9 @@ impl Node {
             } else if moves.of(&name).is_some_and(is_former)
                 && (is_master || moves.has_fled(&name, stock.source))
             {
+                // The deeds of release 0.5.0 do not say so.
+                deed.rider.may_be_superseded = has_standby(stock.source)
+                    || self.env.config.topology.removed_standbys.contains(&stock.source);
                 self.stocks.common.estates.take_token(&mut self.env, place, deed);
             }
         }
