@@ -20,6 +20,6 @@
 
 **Fix.** Such an ID is judged as any other, and its final answer already waits for the node that it names. Each machine now tells of the recoveries in force ahead of that node's answer. The call gets `catching_up` only if some machine has told of one that covers the master, confirmed or not. This also mends another pair's key and a mistyped ID.
 
-**Cost.** While a recovery is in force, one more message goes with each answer about editions. A recovery node of release 0.5.0 tells of it only as it connects or learns, so an answer on a new connection could come just ahead of that.
+**Cost.** While a recovery is in force, one more message goes with each answer about editions. A recovery node of release 0.5.0 tells of it only as it connects or learns, so an answer on a new connection could come just ahead of that, and a good key would get a final refusal. So until `finalise` such an ID gets `catching_up`, as it did in 0.5.0.
 
 **Test.** `bugs/cases/p3022_dead_key_from_a_recovery_node.py`.

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_config::Loaded;
+use keybraid_core::wire::AFTER_0_5;
 use keybraid_core::{NodeId, Refuge, Refusal};
 use unicode_normalization::UnicodeNormalization;
 
@@ -67,6 +68,8 @@ impl KeyService {
                 Vec::new()
             }
             _ if config.is_behind() => return Err(UNSURE),
+            // A machine of release 0.5.0 may answer ahead of its word of a recovery.
+            Needs::Unrecovered(..) if !config.formats.allows(AFTER_0_5) => return Err(UNSURE),
             Needs::EachOf(nodes) | Needs::Unrecovered(nodes, _) => {
                 let nodes = BTreeSet::from_iter(nodes.iter().filter(|node| **node != config.core.id));
                 // A node that is not in the map may have been added since.
