@@ -40,7 +40,7 @@ def in_a_mark(control: bool) -> Faults:
             yield f"`office` was not changed and passes nothing, with keyed = {west.metric('keyed')} and barred = {west.metric('barred')}"
 
 
-@bug("W3483", "open", "passes a mark", seconds=10, root=True, programs=PROGRAMS)
+@bug("W3483", "fixed", seconds=10, root=True, programs=PROGRAMS)
 def at_the_check() -> Faults:
     with up(diamond()) as net:
         west, _ = Site.both(net)

@@ -84,6 +84,12 @@ impl Agent {
 
     /// Why the tunnels cannot be made safe as they are laid out, and what to use instead.
     pub async fn refusals(&self) -> Result<Vec<String>> {
+        let charon = Charon::new(self.config.vici.clone());
+        for tunnel in &self.config.tunnels {
+            if let Some(ipsec) = &tunnel.ipsec {
+                ipsec.rehearse(&charon).await.with_context(|| format!("tunnel {:?}", tunnel.name))?;
+            }
+        }
         let mut all = last_good::refusals(&self.config)?;
         for mut check in Check::of_each_device(&self.config)? {
             check.look().await?;

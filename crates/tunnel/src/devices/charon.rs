@@ -85,13 +85,16 @@ impl Charon {
         self.loaded.get(self.list()).await
     }
 
+    pub(super) async fn is_stopped(&self) -> bool {
+        tokio::net::UnixStream::connect(&self.socket)
+            .await
+            .is_err_and(|cause| matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused))
+    }
+
     /// The children of connections that are no agent's, if the firewall cannot tell their sessions from an agent's.
     /// With ESP in user space, all share one interface. A strongSwan that is not running has none.
     pub async fn unchecked_connections(&self) -> Result<Vec<(String, Selectors)>> {
-        if tokio::net::UnixStream::connect(&self.socket)
-            .await
-            .is_err_and(|cause| matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused))
-        {
+        if self.is_stopped().await {
             return Ok(Vec::new());
         }
         let is_an_agents =

@@ -151,6 +151,22 @@ impl Settings {
         self.connection.encode(&mut Vec::new())
     }
 
+    /// Has strongSwan read them, if it runs. They are loaded for a moment, with no key and an address that no caller has.
+    pub(crate) async fn rehearse(&self, charon: &Charon) -> Result<()> {
+        // Every agent leaves a guard alone.
+        let name = format!("check {}@guard", std::process::id());
+        if charon.is_stopped().await {
+            return Ok(());
+        }
+        let mut connection = self.with_files()?;
+        connection.0.retain(|(name, _)| name != "remote_addrs");
+        let connection = connection.and("remote_addrs", Value::List(vec![b"127.0.0.1".into()]));
+        let connection =
+            FIXED.iter().fold(connection, |connection, (name, value)| connection.with(name, value));
+        charon.change("load-conn", Section::default().with_section(&name, connection)).await?;
+        charon.change("unload-conn", Section::default().with("name", &name)).await
+    }
+
     pub(crate) fn firewall_rules(&self) -> Result<Rules> {
         let mut flows = Vec::new();
         for (name, child) in self.children().filter(|(_, child)| !self.selectors(child).is_steered()) {
