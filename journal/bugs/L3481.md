@@ -10,6 +10,8 @@
 
 **Cause.** `gateway.toml` and its files are in no edition, and `node.toml` does not name them. So `Pod::has_keys` (`crates/operator/cluster/src/kubernetes/mod.rs`) does not miss them, and the Secret is generated without.
 
-**A fix to try.** Leave the Secret alone if the directory enrols a foreign application at that node and lacks its `gateway.toml`. A gateway's first apply may come before that file, so it must still get a Secret.
+**No rule for one Secret can mend it.** The copy is, byte for byte, the first directory as it was before the file came. That one had to give the pod a Secret, since a gateway's first apply may come before its `gateway.toml`. So the copy must too.
+
+**A fix to try.** Give the gateway's files a second, optional Secret, which only a directory that has them generates. Pods are not restarted by an apply, so running ones would still need the files in the first, and no apply could then take a gateway's file away. It was not attempted, since no cluster was at hand to test that.
 
 **Test.** `without_its_gateway_file` in `bugs/cases/l3064_apply_still_takes_a_pods_keys.py`.
