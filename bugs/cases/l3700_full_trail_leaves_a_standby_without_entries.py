@@ -10,7 +10,7 @@ from bugs.rig import Faults, bug, bundle, sites, stage, within
 from bugs.rig.machine import set_table
 
 
-@bug("L3700", "open", "covered, but|stored its whole trail again", seconds=45)
+@bug("L3700", "fixed", seconds=45)
 def as_the_standby_returns(control: bool) -> Faults:
     with bundle(sites(8000, standbys=["west"])) as net:
         for name in net.dir.glob("nodes/west*/node.toml"):

@@ -1,6 +1,6 @@
 # L3700: a standby that was away for longer than a full trail lasts misses its entries, and the site counts as covered
 
-**Known issue.** The standby does not fetch them later, so export the active machine's trail.
+The standby does not fetch them later, so export the active machine's trail.
 
 **Found by** a model testing the system's limits, on 1be23e1e. Release 0.5.0 has it too.
 
@@ -19,6 +19,8 @@ West had also stored its whole trail again. In three runs it lost 416 to 3,600 e
 **Cause** (read; entry numbers observed). Each machine compares from a minute before the outage. `Refill::take` (`node/src/refill.rs`) has no bound for a full trail, which [L3553](L3553.md) gave only to `Recopy`. So west takes back from the standby the old entries that it had dropped. To drop them again, `Head::trim` stores every later entry again at the chain's end, under a new number.
 Meanwhile the standby reads west's trail by number, and stops at the `end` that its first page gave. Entries that move past that are never read. It then writes `Whole`, so no later comparison reaches back to them.
 
-**A fix to try.** Take nothing older than a full trail's oldest block. Also go on past `end` if the partner's trail has lost entries ahead of the reader, since a `Recopy` can turn a trail over too.
+**Fix.** A full trail takes nothing from its partner that is older than its own oldest block, which is looked for at 16 places. And a last pass reads on from the first page's `end`, for entries from before the comparison began, in case the partner has stored them again.
 
-**Test.** `bugs/cases/l3700_full_trail_leaves_a_standby_without_entries.py`.
+**Cost.** One more question in each comparison, which passes over the blocks that came meanwhile by their dates.
+
+**Test.** `bugs/cases/l3700_full_trail_leaves_a_standby_without_entries.py`, which failed without the fix.
