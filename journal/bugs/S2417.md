@@ -1,7 +1,5 @@
 # S2417: one short stall of the standby, and then a kill, stops the site
 
-**Known issue.** If the active machine dies while its standby has been stalled for over 48 ms, or within a few round trips after that, the site stops until the dead machine is back or an operator runs `take-over`.
-
 **Found by** a model testing failover.
 
 **Promise.** DSK27. **Takes** one fault on a host that stalls.
@@ -15,7 +13,7 @@
 - On waking, the standby needs a whole copy, although it lacks a few commits.
 - Until a view names it again, `Waiting::title` gives it no title.
 
-**Fix, in part.** A silent standby that had caught up keeps its session for a second. It wakes to a few commits, and a view names it again at once. With 12,800 keys and lines of 2 ms, it now survives a kill 5 ms after its stall. Before, it survived none in the 100 ms that were tried. On real processes, the first script's kill 15 ms after the stall held in 2 of 2 runs, and its kill during the stall in none.
+**Fix.** It has two parts. A silent standby that had caught up keeps its session for a second. It wakes to a few commits, and a view names it again at once. With 12,800 keys and lines of 2 ms, it now survives a kill 5 ms after its stall. Before, it survived none in the 100 ms that were tried. On real processes, the first script's kill 15 ms after the stall held in 2 of 2 runs, and its kill during the stall in none.
 
 Three things had relied on the session's end:
 
@@ -23,8 +21,9 @@ Three things had relied on the session's end:
 - Keys that the standby was handing to slaves must be free for their retries at once. `Fence::on_partner_silent` sees to that.
 - A gateway's register waits for a partner for as long as that has a session. So a gateway and its neighbours still end theirs after 48 ms.
 
-**Cost.** Up to a second of commits queue for a standby that has stalled. A standby that dies in silence and is back within that second waits for the rest of it.
+And the view without the standby names it as [heir](../decisions/stalls-and-silence.md#the-heir), so it can take over from a machine that died meanwhile. [S3620](S3620.md) and [S3621](S3621.md) are what is left.
 
-**Fix to try.** Have the first view without the standby still let it take over. [The decision](../decisions/stalls-and-silence.md) says what that needs.
+**Cost.** Up to a second of commits queue for a standby that has stalled. One that dies in silence and is back within that second waits for the rest of it.
+For that second each reply takes one more round trip to the recorder, no keys are bound ahead, and a machine that loses its recorder and its quorum serves nobody. A call that needs a new key waits for one more view, and 40 ms more if the heir is at its destination. Views have a new form, which is used once an upgrade is finalised.
 
-**Tests.** In `crates/lab/sim/tests/scripted/standbys/stalls.rs`, `a_standby_that_has_stalled_for_under_a_second_needs_no_copy_to_take_over` fails without the fix, and `it_would_take_over_from_a_machine_that_died_meanwhile` is expected to fail.
+**Tests.** In `crates/lab/sim/tests/scripted/standbys/stalls.rs`, `a_standby_that_has_stalled_for_under_a_second_needs_no_copy_to_take_over` fails without the first part, and `it_takes_over_from_a_machine_that_died_meanwhile` without the second. The search requires it in `a_covered_site_survives_a_failure_in_or_after_a_stall_of_its_standby`.

@@ -1,7 +1,5 @@
 # S2418: a cut that reaches the partner first stops the site, even before the machine dies
 
-**Known issue.** If the active machine loses its partner, and its other peers over 48 ms later, the site stops until that machine is back or an operator runs `take-over`.
-
 **Found by** a model testing failover.
 
 **Promise.** DSK27. **Takes** one fault.
@@ -12,6 +10,8 @@
 
 **Cause, read in the code and borne out by the fix.** The active machine gives up after 48 ms and the standby after 70, so the one that is being cut off wins a view with no standby (`Active::review_partner` and `plan`). `Waiting::title` then has no title for the standby. The roll call cannot help, since all peers still answer at that moment.
 
-**Fix to try.** Keeping the standby's session ([S2417](S2417.md)) does not help, since the view without it is won either way. That view must still let it take over, once the recorder stops hearing the active run. A prototype of that held in 2 of 2 runs, and its core has a model now, but it is not built: see [the decision](../decisions/stalls-and-silence.md).
+**Fix.** That view names the standby as [heir](../decisions/stalls-and-silence.md#the-heir), which takes over once the recorder stops hearing the active run. A cut that takes over a second to spread still stops the site, as any loss of a machine that serves alone does. [S3620](S3620.md) and [S3621](S3621.md) are what else is left.
 
-**Test.** `a_cut_that_reaches_the_partner_first_would_not_stop_the_site` in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, expected to fail.
+**Cost.** As for [S2417](S2417.md).
+
+**Test.** `a_cut_that_reaches_the_partner_first_does_not_stop_the_site` in `crates/lab/sim/tests/scripted/standbys/silent.rs`. The test after it shows that the same steps stop a site that names no heir. This page's earlier test raised the rate of calls twentyfold during the cut, and is now S3620's.

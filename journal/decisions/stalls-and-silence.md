@@ -35,19 +35,26 @@ The first guess was that this explained all of that regression. But builds witho
 
 ## Keeping the session
 
-A standby that is dropped from the view is still sent commits for a second. That changes no format, and no rule of the views. It leaves the time in which no view names the standby, which is [S2417](../bugs/S2417.md)'s remainder and all of [S2418](../bugs/S2418.md).
+A standby that is dropped from the view is still sent commits for a second, so it needs no copy after a stall. That left the time in which no view names it ([S2417](../bugs/S2417.md), [S2418](../bugs/S2418.md)).
 
-[A prototype](../unfinished/standby-as-heir.patch) closes that. The first view without the standby names it as heir. Replies then need the recorder, and binds, grants, bases and new sessions wait for the heir, which may take over once it has sealed the recorder.
-It stopped none of 80 simulated sites, where keeping the session alone stopped 38. It applies to `3fa2b11f`, with an earlier form of the kept session, and is not landed because:
+## The heir
 
-- It adds a field to `View`, with no gate or conversion.
-- Sessions, gateways and `remove-standby` rely on `is_alone`, and a machine with an heir is not alone.
+The first view without the standby now names it as [heir](../../docs/takeover.md#a-silent-standby). To the rest of the code an heir is a disk that is a little old and has reached the base, which a lone machine's restart already had to bear.
+[The model](../../crates/lab/sim/tests/models/heirs.rs) breaks a promise without each of these rules:
 
-[A model](../../crates/lab/sim/tests/models/heirs.rs) now covers that design, with one recorder that may restart. Each of these rules breaks a promise if it is left out:
-
-- A reply waits for the recorder's named run, with no fallback. A bind and a grant wait for the heir.
+- A reply, a denial and a new session wait for the recorder's named run, with no fallback. A bind and a grant wait for the heir.
 - Only a view that follows one with that standby or heir may name an heir, and a change of recorder drops it.
 - The heir seals the very view that it succeeds, at the named run.
-- It forgets its [earmarked keys](earmarked-keys.md), so it starts as slowly as any heir used to.
+- It forgets its [earmarked keys](earmarked-keys.md) and any pledge. So no key's age rests on it, and it starts as slowly as any standby used to.
 
-The model has no restart of the active machine, no new session, no pledge, no `dec_keys` and no gateway. Those come next.
+The model has no restart of the active machine and no pledge. The fault search has both, in its seeds from 13 × 2⁴⁰.
+
+| Question | Turned down | Chosen |
+|---|---|---|
+| Where does the recorder fence a reply? | In each kind of call, as a prototype did. It missed a marked `dec_keys` reply, and by reading it let a denial that had waited for the standby leave on the view alone. | Where the standby does, for every reply and session. It costs one more round trip to the recorder. |
+| May binds go on without the heir? | Yes: peers would send the keys back. But if both ends' heirs took over, a key would be on two dead machines alone, with no disk lost. | No. A call that needs one gives the heir up ([S3620](../bugs/S3620.md)). |
+| How does a destination know that calls wait? | From a source's probe. Those also ask for a sign of life, and the first seeds showed heirs given up for them. | A message, after 40 ms. A destination over 25 ms away gives up at its first bind. |
+| What is urgent? | A list of the waits that calls need | Every wait for a commit, but for a list of those that run ahead of the calls. A wait that is forgotten then costs cover, and no call. |
+| How does a view grow? | A last field, which is inside other records | A third tag of its last `Option`, so a view with no heir keeps its bytes |
+| Does a wide quorum need both machines? | Always, as beside a standby. A dead standby and then restarted witnesses would stop the site for a second longer than before. | Only with under three witnesses, as at a guarded site |
+| Is a site with an heir covered? | Yes. But the heir may be dead, and a rolling restart goes by that. | No |

@@ -24,6 +24,8 @@ enum Awaits {
     /// Every member has stored all that was written before it. A machine that has been replaced can finish no commit, so
     /// this is for word that the node lacks a key too.
     Commit,
+    /// The same for what is done ahead of the calls, and so can wait for the view's heir.
+    CommitInTime,
     /// And the witnesses have noted that.
     Witnesses,
 }
@@ -63,9 +65,9 @@ fn awaits(message: &Message) -> Awaits {
         )
         | Message::Shipping(ShippingMessage::Arrived(..)) => Nothing,
         Message::Binding(message) => match message {
-            BindingMessage::Bound(_) => Commit,
+            BindingMessage::Bound(_) => CommitInTime,
             // No key is issued before both ends have stored it. The whole session waits for a change of pledge.
-            BindingMessage::Bind(_) | BindingMessage::Renumber(_) => Nothing,
+            BindingMessage::Bind(_) | BindingMessage::Renumber(_) | BindingMessage::Awaited => Nothing,
         },
         Message::Ledger(message) => match message {
             LedgerMessage::Owners(_) if planted::has(Bug::TellOwnersEarly) => Nothing,
@@ -168,6 +170,7 @@ impl Outbox {
                 Awaits::Nothing => None,
                 Awaits::Heirs => Some(journal.once_hurried_reach(for_heirs, ())),
                 Awaits::Commit => Some(journal.once_durable(())),
+                Awaits::CommitInTime => Some(journal.once_durable_in_time(())),
                 Awaits::Witnesses => Some(journal.once_witnessed(())),
             };
             self.held.push_back((wait, message));

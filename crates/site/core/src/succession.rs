@@ -45,6 +45,7 @@ pub(crate) struct Keeping {
     pub has_outlived_memos: bool,
     /// The least that the view is to have.
     pub mask_epoch: Epoch,
+    pub heir: Option<Member>,
 }
 
 pub(crate) struct Draft {
@@ -146,7 +147,7 @@ impl View {
                 self.recorders.successors(keeping, disk, &draft.witnesses)
             }
         };
-        let mask_epoch = self.mask_epoch.max(draft.keeping.mask_epoch);
+        let (mask_epoch, heir) = (self.mask_epoch.max(draft.keeping.mask_epoch), draft.keeping.heir);
         let Draft { active, standby, machines, witnesses, .. } = draft;
         let (active, standbys) = (Some(active), Vec::from_iter(standby));
         let (lineage, recovery) = (self.lineage, self.recovery.clone());
@@ -162,6 +163,7 @@ impl View {
             mask_epoch,
             recorders,
             recovery,
+            heir,
         }
     }
 
@@ -196,6 +198,12 @@ impl View {
     /// Whether either machine may succeed it without the other. Its recorder fences that, and its wide quorums need neither.
     pub(crate) fn needs_one_machine(&self) -> bool {
         self.recorders.guard.and(self.recorders.member).is_some() && self.witnesses.len() >= 3
+    }
+
+    /// Whether a wide quorum must have both machines, since each could otherwise get one.
+    pub(crate) fn goes_wide_with_both(&self) -> bool {
+        !self.standbys.is_empty() && !self.needs_one_machine()
+            || self.heir.is_some() && self.witnesses.len() < 3
     }
 
     /// What becomes of the reserves on the disk from which its active run starts.

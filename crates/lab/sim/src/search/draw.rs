@@ -94,6 +94,7 @@ impl Trial {
             _ if super::areas::has(seed) => super::areas::draw(seed),
             _ if super::slow_disks::has(seed) => super::slow_disks::draw(seed),
             _ if super::losses::has(seed) => super::losses::draw(seed),
+            _ if super::stalls::has(seed) => super::stalls::draw(seed),
             super::MASK_SEEDS.. => super::masks::draw(seed),
             super::SITE_SEEDS.. => super::sites::draw(seed),
             super::VIEW_SEEDS.. => super::views::draw(seed),

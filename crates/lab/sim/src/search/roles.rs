@@ -15,7 +15,7 @@ use crate::world::{Crash, Cut, DiskFate, Fault, Which, World};
 pub const ROLE_SEEDS: u64 = 1 << 40;
 
 /// A site has got over one fault within this long.
-const SETTLES_WITHIN: Micros = 3 * SECOND / 2;
+pub(super) const SETTLES_WITHIN: Micros = 3 * SECOND / 2;
 /// With every disk old, the clock alone keeps IDs in order, and it has caught up with a few starts by then.
 const RESTORE_TAKES: Micros = 15 * SECOND;
 
@@ -166,7 +166,7 @@ impl Story {
         trial.sync_time = trial.sync_time.min(2 * MILLISECOND);
     }
 
-    fn unfitness(&mut self, node: NodeId) -> Fault {
+    pub fn unfitness(&mut self, node: NodeId) -> Fault {
         match self.rng.random_range(0..8) {
             0 | 1 => Fault::Cut(node, Cut::Inbound),
             2 => Fault::Cut(node, Cut::Outbound),
@@ -189,10 +189,10 @@ impl Clients {
     /// A key that waits for its slave, and is on the disk of only the machine that has not just started `node`.
     pub fn left_behind(&self, world: &World, node: NodeId) -> Option<KeyId> {
         let is_waiting = |order: &&Order| !order.closed && order.unread.is_none();
-        let local = self.orders.iter().filter(is_waiting).filter(|order| order.ends == Some((node, node)));
-        let has = |which, id| disks::holds(world, world.resolve(node, which), (node, node), id);
-        local
-            .flat_map(|order| order.ids.iter().copied())
-            .find(|id| has(Which::Standby, *id) && !has(Which::Active, *id))
+        self.orders.iter().filter(is_waiting).find_map(|order| {
+            let ends = order.ends.filter(|ends| [ends.0, ends.1].contains(&node))?;
+            let has = |which, id| disks::holds(world, world.resolve(node, which), ends, id);
+            order.ids.iter().copied().find(|id| has(Which::Standby, *id) && !has(Which::Active, *id))
+        })
     }
 }

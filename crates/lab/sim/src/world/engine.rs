@@ -72,6 +72,7 @@ pub(super) struct Taken {
     pub wake_at: Micros,
     pub first_needed_mask: Epoch,
     pub is_alone: bool,
+    pub has_heir: bool,
     pub incarnation: Option<Incarnation>,
     /// If the turn has changed them.
     pub moves: Option<Arc<Moves>>,
@@ -128,6 +129,7 @@ impl Turn {
         let (actions, first_needed_mask) =
             (actions.into_iter().map(prepare).collect(), machine.first_needed_mask());
         Taken {
+            has_heir: machine.has_heir(),
             machine,
             actions,
             heard,

@@ -1,13 +1,13 @@
 //! Which standby may take over, and with which keys. This is a model of the design, and drives none of the core.
 //!
-//! A standby that is in step inherits the keys that are earmarked for it. The core has that part.
+//! A standby that is in step inherits the keys that are earmarked for it.
 //!
-//! It does not have the other yet: a view that no longer waits for a silent standby may still name it as its **heir**.
-//! Replies then wait for the recorder's named run, and whatever else others act on still waits for the heir. So the heir
-//! lacks only deeds, and may lead once it has sealed that run.
+//! A view that no longer waits for a silent standby may still name it as its **heir**. Replies and new sessions then wait
+//! for the recorder's named run, and whatever else others act on still waits for the heir. So the heir lacks only deeds,
+//! and may lead once it has sealed that run. The core's rules are in `machine/roles/heir.rs`.
 //!
-//! Views form one chain, as [`register`](crate::register) shows. The active run is never restarted, and may go on unaware
-//! that it has been replaced.
+//! Views form one chain, as [`register`](crate::register) shows. The active run may go on unaware that it has been
+//! replaced. It is never restarted, since its disk has all that the heir's has.
 
 use stateright::{Model, Property};
 
@@ -18,6 +18,7 @@ const UNTAKEN: &str = "no disk gives an inherited key to another call";
 const PAD_ONCE: &str = "pad is used once";
 const IDS_RISE: &str = "IDs rise";
 const ONE_KEY: &str = "a token gets one key";
+const CURRENT: &str = "a run that has been replaced vouches for nothing";
 const KEPT: &str = "the successor has every acknowledged key";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +31,8 @@ enum Flaw {
     HeirKeepsEarmarks,
     /// Beside an heir, a reply leaves without the recorder, as a lone machine's may.
     ReplyWithoutRecorder,
+    /// A session or a denial that waited for the standby leaves once a view has dropped that, although it names an heir.
+    VouchOnView,
     BindWithoutHeir,
     GrantWithoutHeir,
     LeadWithoutSealing,
@@ -67,6 +70,8 @@ enum Change {
     Bind,
     Release,
     Grant,
+    /// A new session or a denial. It writes nothing, and says that this run's disk is the latest.
+    Vouch,
     /// There is one token.
     Issue {
         key: Key,
@@ -81,6 +86,8 @@ struct Commit {
     /// The run of a recorder that has confirmed it.
     recorded_by: Option<u8>,
     is_acted_on: bool,
+    /// It was made after the successor had begun to lead.
+    is_stale: bool,
 }
 
 /// What a view makes of the other machine.
@@ -185,6 +192,9 @@ impl Site {
             (Second::Heir(run), Change::Issue { .. }) => {
                 commit.recorded_by == Some(run) || self.has(Flaw::ReplyWithoutRecorder)
             }
+            (Second::Heir(run), Change::Vouch) => {
+                commit.recorded_by == Some(run) || self.has(Flaw::VouchOnView)
+            }
             (Second::Heir(_), Change::Bind) => is_synced || self.has(Flaw::BindWithoutHeir),
             (Second::Heir(_), Change::Grant) => is_synced || self.has(Flaw::GrantWithoutHeir),
             (Second::Heir(_), Change::Release) | (Second::Nothing, _) => true,
@@ -223,14 +233,19 @@ impl Site {
         match step {
             Step::Commit(change) => {
                 self.may_commit(state, change).then_some(())?;
-                state.commits.push(Commit { change, recorded_by: None, is_acted_on: false });
+                let is_stale = change == Change::Vouch && state.successor.is_some();
+                state.commits.push(Commit { change, recorded_by: None, is_acted_on: false, is_stale });
             }
             Step::Record(at) => {
-                let Change::Issue { key, has_token, .. } = state.commits[at].change else { return None };
+                let for_token = match state.commits[at].change {
+                    Change::Issue { key, has_token, .. } => has_token.then_some(key),
+                    Change::Vouch => None,
+                    _ => return None,
+                };
                 let recorder = &mut state.recorders[usize::from(newest)];
                 (state.views[state.known] == Second::Heir(newest) && recorder.open_from <= state.known)
                     .then_some(())?;
-                recorder.for_token = recorder.for_token.or(has_token.then_some(key));
+                recorder.for_token = recorder.for_token.or(for_token);
                 state.commits[at].recorded_by = Some(newest);
             }
             Step::Act(at) => {
@@ -325,6 +340,9 @@ impl Model for Site {
             Property::always(PAD_ONCE, |_, it: &State| {
                 !(it.has_successor_granted && it.has_acted_on(Change::Grant))
             }),
+            Property::always(CURRENT, |_, it: &State| {
+                !it.commits.iter().any(|it| it.is_stale && it.is_acted_on)
+            }),
             Property::always(IDS_RISE, |_, it: &State| !it.has_fallen),
             Property::always(ONE_KEY, |_, it: &State| {
                 let mut keys = it.given.iter().filter(|(_, has_token)| *has_token);
@@ -368,7 +386,7 @@ const SOUND: Site = Site {
 
 #[test]
 fn a_standby_or_an_heir_takes_over_with_all_that_it_needs() {
-    [Change::Release, Change::Bind, Change::Grant]
+    [Change::Release, Change::Bind, Change::Grant, Change::Vouch]
         .into_iter()
         .for_each(|other| holds(Site { other, ..SOUND }));
 }
@@ -380,6 +398,7 @@ fn each_broken_rule_is_caught() {
         (Flaw::JoinBehind, BITS_ONCE),
         (Flaw::HeirKeepsEarmarks, BITS_ONCE),
         (Flaw::ReplyWithoutRecorder, IDS_RISE),
+        (Flaw::VouchOnView, CURRENT),
         (Flaw::BindWithoutHeir, KEPT),
         (Flaw::GrantWithoutHeir, PAD_ONCE),
         (Flaw::LeadWithoutSealing, IDS_RISE),
@@ -389,6 +408,7 @@ fn each_broken_rule_is_caught() {
         (Flaw::NameLate, PAD_ONCE),
     ] {
         let other = match invariant {
+            CURRENT => Change::Vouch,
             KEPT => Change::Bind,
             PAD_ONCE => Change::Grant,
             _ => Change::Release,

@@ -170,7 +170,7 @@ fn a_deed_that_the_standby_has_not_had_leaves_only_once_that_is_dropped_and_to_t
     let (recorder, sent) = (net.recorder(A), net.sent.len());
     net.begin(Fault::Pause(A).at(Which::Standby));
     let call = net.world().call_machine(A.into(), Request::Issue(with_token(1).request), Delivery::Whole);
-    while !net.world().machine(A.into()).unwrap().is_alone() {
+    while !net.world().machine(A.into()).is_some_and(|it| it.is_alone() || it.has_heir()) {
         assert!(!has_sent_deed_since(&net, sent), "a deed has passed the standby");
         net.wait(TRIP / 10);
     }

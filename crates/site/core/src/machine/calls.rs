@@ -67,6 +67,11 @@ impl Calls {
         self.unanswered.remove(id.0).is_some_and(|call| self.oldest_first.remove(&(call.0, id)))
     }
 
+    /// When the oldest that has no answer came.
+    pub fn waiting_since(&self) -> Option<Micros> {
+        self.oldest_first.first().map(|(came, _)| *came)
+    }
+
     pub fn forget_stored(&mut self, now: Micros, has_been_serving: bool) {
         if !has_been_serving {
             self.serving_since = now;

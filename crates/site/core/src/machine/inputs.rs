@@ -89,6 +89,9 @@ impl Machine {
                     election.learn(port, &request.after);
                 }
                 recordings.on_view(port, from.machine.node, &request.after);
+                if matches!(&request.verb, Verb::Accept(_, next) if next.heir.is_some()) {
+                    recordings.on_heard(port, from.machine);
+                }
                 notes.on_request(port, disk, from, question, &request);
                 let node = from.machine.node;
                 notes.get(node).into_iter().for_each(|note| recoveries.watches.on_noted(port, node, note))
@@ -117,8 +120,10 @@ impl Machine {
             }
             (RecorderMessage::Recorded { .. }, _) => {}
             (RecorderMessage::Seal { .. }, _) if replaced.is_copy => {}
+            (RecorderMessage::Seal { question, needs: Some(run), .. }, _)
+                if run != port.run || recordings.puts_off_heir(port, from.machine.node, question.view) => {}
             // A copy of a node's sole machine must not hold up its original.
-            (RecorderMessage::Seal { question, since, disk_at }, _) => {
+            (RecorderMessage::Seal { question, since, disk_at, .. }, _) => {
                 match port.is_paired(from.machine.node) || peer_table.admits(port, from) {
                     true => recordings.on_seal(port, from, question, [since, disk_at]),
                     false => peer_table.defer(port.time(), from, bytes),

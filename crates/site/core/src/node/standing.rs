@@ -95,6 +95,10 @@ impl Standing {
     }
 
     pub fn advance(&mut self, env: &mut Env) {
+        // It is not the witnesses that hold the base up, and a grant would end that.
+        if let (Base::Awaited(since), true) = (&mut self.base, env.tenure.is_heir_awaited()) {
+            *since = env.now.max(*since);
+        }
         if let Base::Current(since) = self.base {
             if env.journal.awaits_witnesses() {
                 self.base = Base::Awaited(env.now);

@@ -201,6 +201,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
             let grant =
                 spans.into_iter().filter_map(|span| Some((span, self.reserve.erase(env, span)?))).collect();
             self.grants.erasing.push_back(env.journal.once_witnessed(grant));
+            env.journal.urge_heir();
         }
     }
 

@@ -52,7 +52,7 @@ pub(super) fn look(
     let is_begun = begun.is_some();
     let ids = || answer.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
     let (commit, ticket) =
-        begun.unwrap_or_else(|| (env.journal.once_durable(()), stocks.tell_facts_again(env, ids())));
+        begun.unwrap_or_else(|| (env.journal.once_at_members(()), stocks.tell_facts_again(env, ids())));
     let commit = stored.iter().fold(commit, Pending::and);
     // An earlier try may have drawn the ticket.
     let is_confirmed = !is_begun || env.tenure.confirm_since(order.arrived);
@@ -125,7 +125,7 @@ fn admit(
     if is_within_node && !stocks.common.serials.has(request.count) {
         return unless(stocks.common.serials.is_lease_overdue(env.now), WaitingFor::Witnesses);
     }
-    if (request.rests_on_facts(env.me()) || env.tenure.is_guarded()) && env.tenure.lacks_second() {
+    if (request.rests_on_facts(env.me()) || env.tenure.is_fenced()) && env.tenure.lacks_second() {
         return unless(!env.tenure.may_grant(), WaitingFor::Witnesses);
     }
     if !queues.is_confirmed(env, order) {

@@ -57,7 +57,7 @@ impl Reply {
             }
             Caller::UncheckedSlave(made_at) => {
                 match stocks.may_be_delivered_by_copy(env, &self.ids, *made_at) {
-                    None if !env.reached(deadline) || env.tenure.is_guarded() => false,
+                    None if !env.reached(deadline) || env.tenure.is_fenced() => false,
                     verdict => {
                         self.to = Caller::Slave { is_repeat: verdict.unwrap_or(true) };
                         true

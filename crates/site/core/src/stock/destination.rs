@@ -3,9 +3,12 @@
 use super::context::Common;
 use super::ledger::StoredKey;
 use super::shared::Shared;
-use crate::KeyId;
 use crate::env::Env;
 use crate::wire::{Binding, BindingMessage, LedgerMessage};
+use crate::{KeyId, MILLISECOND, Micros};
+
+/// The longest round trip at which a source can say in time that its calls [wait](BindingMessage::Awaited).
+const URGED_IN_TIME: Micros = 25 * MILLISECOND;
 
 pub(super) fn on_bind(env: &mut Env, common: &mut Common, shared: &mut Shared, binding: Binding) {
     let keys = shared.take_keys(&binding);
@@ -34,4 +37,7 @@ fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(
     }
     _ = common.ledger.bind(env, shared.id, keys, ());
     shared.send(BindingMessage::Bound(last));
+    if shared.round_trip() > URGED_IN_TIME {
+        env.journal.urge_heir();
+    }
 }

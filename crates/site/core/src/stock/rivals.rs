@@ -1,7 +1,7 @@
 //! Finds out whether a copy of this node may have delivered a key. Its reply must be marked then.
 //!
 //! A copy serves only once it has sealed the second member, so that member's confirmation rules it out. A node that
-//! lacks one marks every key, unless it is guarded, and so gives out none.
+//! lacks one marks every key, unless it is guarded or has an heir, and so gives out none.
 
 use super::Stocks;
 use crate::env::Env;
@@ -15,7 +15,7 @@ impl Stocks {
     /// Whether a copy may have delivered any of these keys by `since`. `None` while an answer is awaited.
     /// They must have been bound by this run, as their destination.
     pub fn may_be_delivered_by_copy(&mut self, env: &mut Env, ids: &[KeyId], since: Micros) -> Option<bool> {
-        if env.tenure.is_guarded() && !env.tenure.confirm_since(since) {
+        if env.tenure.is_fenced() && !env.tenure.confirm_since(since) {
             None
         } else if ids.iter().any(|id| self.may_be_anothers(env, *id)) {
             Some(true)

@@ -16,6 +16,8 @@ pub enum BindingMessage {
     Bound(KeyId),
     /// Like `Bind`, but each new ID, the second, takes the place of a bound key that was never issued.
     Renumber(Vec<(KeyId, KeyId)>),
+    /// Calls at the source wait for a bind, so the destination must not hold that back for its heir.
+    Awaited,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -62,7 +62,7 @@ fn survives_a_kill(stall: Micros, kill_after: Micros) -> bool {
         (id, call)
     }));
     let killed = net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
-    net.wait(20 * MS);
+    net.wait(20 * MS + stall.saturating_sub(kill_after));
     for (id, call) in calls {
         if let Some(Ok(served)) = net.finish_asking(&call, id) {
             given.push((served, call));
@@ -88,15 +88,17 @@ fn a_standby_that_has_stalled_for_under_a_second_needs_no_copy_to_take_over() {
     }
 }
 
+/// S2417.
 #[test]
-fn it_would_take_over_from_a_machine_that_died_meanwhile() {
-    open_bug("S2417", "the site has stopped", || {
-        assert!(survives_a_kill(100 * MS, 90 * MS), "the site has stopped");
-    });
+fn it_takes_over_from_a_machine_that_died_meanwhile() {
+    for [stall, kill_after] in [[100, 90], [100, 100], [300, 150], [900, 500], [990, 985]] {
+        assert!(survives_a_kill(stall * MS, kill_after * MS), "killed {kill_after} ms into {stall}");
+    }
 }
 
+/// The calls come twenty times as often as before, so they use up the keys that were ready.
 #[test]
-fn a_cut_that_reaches_the_partner_first_would_not_stop_the_site() {
+fn a_cut_that_reaches_the_partner_first_would_not_stop_a_site_that_needs_new_keys() {
     let (mut net, pair) = covered();
     let active = net.world().resolve(A, Which::Active);
     net.begin(Fault::Cut(A, Cut::Partner));
@@ -104,7 +106,26 @@ fn a_cut_that_reaches_the_partner_first_would_not_stop_the_site() {
     net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Active));
     net.wait(3 * SECOND);
     let role = machine(&mut net, active.partner()).role;
-    open_bug("S2418", "the site has stopped", || assert_eq!(role, Role::Active, "the site has stopped"));
+    open_bug("S3620", "the site has stopped", || assert_eq!(role, Role::Active, "the site has stopped"));
+}
+
+/// P52. The standby passes calls on until it gives up.
+#[test]
+fn a_standby_that_speaks_but_hears_nothing_holds_up_a_reply_no_longer_than_a_silent_one() {
+    let (mut net, pair) = covered();
+    let (active, began) = (net.world().resolve(A, Which::Active), net.now());
+    let call = |net: &mut Net, to| {
+        net.world().call_machine(to, Request::Issue(pair.request.clone()), Delivery::Whole)
+    };
+    call(&mut net, active);
+    net.wait(5 * MS);
+    net.begin(Fault::Cut(A, Cut::Inbound).at(Which::Standby));
+    let held = call(&mut net, active);
+    while !net.answers.contains_key(&held) {
+        net.wait(5 * MS);
+        call(&mut net, active.partner());
+    }
+    assert!(net.now() <= began + 75 * MS, "it took {} us", net.now() - began);
 }
 
 /// Its active machine has 500 calls a second, and often runs 12 ms late.

@@ -18,6 +18,8 @@ impl End {
         match (message, &mut self.source) {
             (Bind(keys), None) => destination::on_bind(env, common, shared, keys),
             (Renumber(moves), None) => destination::on_renumber(env, common, shared, moves),
+            (Awaited, None) if shared.channel.holds_messages() => env.journal.urge_heir(),
+            (Awaited, _) => {}
             (Bound(id), Some(source)) => source.ready.on_bound(id),
             // These are for the other end.
             (Bind(_) | Renumber(_), Some(_)) | (Bound(_), None) => {}

@@ -111,7 +111,7 @@ impl Ledger {
             if env.now >= account.first_expiry && account.holds_keys() && !account.is_being_scanned {
                 (account.first_expiry, account.is_being_scanned) = (Micros::MAX, true);
                 due.scans.push_back(Scan { stock, after: Unbounded, oldest: env.now });
-                (due.begun_at, due.commit) = (env.now, Some(env.journal.once_durable(())));
+                (due.begun_at, due.commit) = (env.now, Some(env.journal.once_durable_in_time(())));
             }
         }
     }

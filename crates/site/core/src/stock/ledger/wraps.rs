@@ -212,7 +212,7 @@ impl Ledger {
         let slave = self.get(own, untagged)?.stored.issued.as_ref().map(|issued| issued.slave.clone());
         self.wrap(env, place, &slave.unwrap_or_default(), pads)?;
         self.store_alone(env, own, untagged);
-        let stored = env.journal.once_durable(());
+        let stored = env.journal.once_durable_in_time(());
         let call = self.get(own, untagged)?.stored.call();
         call.into_iter().for_each(|call| self.retries.await_write(call, stored.hold(())));
         Some(())

@@ -31,7 +31,7 @@ pub(super) struct Bar {
     last_count: u32,
     taken_since_release: u32,
     /// A call waits for a key that is earmarked.
-    is_in_the_way: bool,
+    pub is_in_the_way: bool,
     is_given_up: bool,
     /// The most keys that calls have lately waited for so, and until when that counts.
     burst: (u32, Micros),

@@ -10,6 +10,7 @@
 //!
 //! The model in `crates/lab/sim/tests/models/register` checks both against this code.
 
+mod encoding;
 mod note;
 mod proposer;
 mod quorum;
@@ -81,6 +82,7 @@ impl Recorders {
 
 /// Who holds a node, and who chooses the next holder. Before its first view, a node has one with only voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct View {
     /// Its number is above its predecessor's.
     pub name: Incarnation,
@@ -100,13 +102,23 @@ pub struct View {
     pub mask_epoch: crate::masks::Epoch,
     pub recorders: Recorders,
     /// The last that any view of this node has made.
+    #[serde(skip)]
     pub recovery: Option<Box<Recovery>>,
+    /// The last standby, which is no member but may still succeed this view. Its disk lacks only what the recorder's named
+    /// run has. Release 0.5.0 cannot read a view with one.
+    #[serde(skip)]
+    pub heir: Option<Member>,
 }
 
 impl View {
     /// Without any recorder.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         self.active.iter().chain(&self.standbys).copied()
+    }
+
+    /// The run on the node's other machine that may succeed it.
+    pub fn standby_or_heir(&self) -> Option<Member> {
+        self.standbys.first().copied().or(self.heir)
     }
 
     /// Those to whom each [`Request`] goes.

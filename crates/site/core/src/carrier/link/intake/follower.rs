@@ -113,7 +113,7 @@ impl Intake {
                     let (origin, Naming { block, device_ids, store_bytes, .. }) =
                         (self.origin(channel, &fresh.naming), &fresh.naming);
                     if spent.record(&mut env.journal, origin, device_ids, bytes.len(), *store_bytes) {
-                        Step::Recording(env.journal.once_durable((fresh, bytes)))
+                        Step::Recording(env.journal.once_durable_in_time((fresh, bytes)))
                     } else {
                         refuse(env, channel, *block, fresh.kind, Confirmation::Unavailable);
                         Step::Idle
