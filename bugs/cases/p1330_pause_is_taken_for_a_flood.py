@@ -1,4 +1,4 @@
-"""One of a few waiting handshakes is closed only once connections have come too fast for 2 s (docs/api.md)."""
+"""One of a few waiting handshakes is closed only while connections keep coming too fast (docs/api.md)."""
 
 import os
 import select

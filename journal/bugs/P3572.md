@@ -6,7 +6,7 @@
 
 **Cause.** A connection counted as spare, and its calls as second tries, until it had been given a key.
 
-**Fix.** Only a connection's first request can be taken for a second try. So one refusal remains possible by design, as the manual says: for a caller that connects, is silent for a second, and then meets a queue of 35 ms.
+**Fix.** Only a connection's first request can be taken for a second try. So one refusal remains possible by design: for a caller that connects, is silent for a second, and then comes among more than 80 second tries a second.
 
 **Cost.** Later second tries on that connection are passed on, unless they are shed like any call.
 

@@ -10,7 +10,7 @@ The only quick refusal is to close the connection. That was the rule once, after
 
 **Fix.** A caller among more than 400 gets a TLS alert after 0.4 s ([S2415](S2415.md)). Fewer wait that long only on a starved host ([S11](S11.md)) or with a slow token, and are served in turn unless they keep coming.
 
-It is then a flood once a caller has waited 2 s, and newcomers still number three quarters of the handshakes done. Each newcomer then closes the connections from its address that have waited 0.5 s. The flood is over once none has been closed for 5 s. The script that kept 3,000 callers waiting, and allowed them 1 s after the first 3 s, then held.
+[P3600](P3600.md) has the present rule for such a flood.
 
 **Cost.** A burst within 5 s of a flood is treated as part of it. Not timed alone.
 

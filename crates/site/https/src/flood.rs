@@ -1,57 +1,69 @@
 //! Tells a flood of handshakes from one burst.
 //!
-//! Both leave a long queue. But a burst's callers all get their turn, and in a flood newcomers take the turns for ever.
+//! Both leave a long queue. But a burst's callers all get their turn, and in a flood newcomers keep the queue as long as it
+//! is. The door must know which before its oldest caller has met a second of silence.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 /// Arrivals are compared with turns over this long.
-const PERIOD: Duration = Duration::from_millis(500);
-/// A burst may go on arriving for this long.
-pub const BURST: Duration = Duration::from_secs(2);
-/// In a flood, a caller that has waited this long is turned away.
-pub const LONGEST_WAIT: Duration = Duration::from_millis(500);
-/// A flood is over once nobody has been turned away for this long.
+pub const PERIOD: Duration = Duration::from_millis(250);
+/// A burst has stopped arriving before one of its callers has waited this long.
+pub const LONGEST_WAIT: Duration = Duration::from_millis(650);
+/// Nor does it go on arriving for this long while callers are overdue.
+const LONGEST_BURST: Duration = Duration::from_secs(2);
+/// A flood is over once nobody has been overdue for this long.
 pub const EBB: Duration = Duration::from_secs(5);
 
+#[derive(Default)]
 pub struct Flood {
-    counted_from: Instant,
-    arrivals: u64,
-    turns: u64,
-    lasts_until: Instant,
+    arrivals: Recent,
+    turns: Recent,
+    /// When the first and the last of an unbroken series of callers were overdue.
+    overdue: Option<(Instant, Instant)>,
+    lasts_until: Option<Instant>,
 }
 
 impl Flood {
-    pub fn new() -> Self {
-        let now = Instant::now();
-        Self { counted_from: now, arrivals: 0, turns: 0, lasts_until: now }
+    /// Of a caller that has to wait.
+    pub fn on_arrival(&mut self) {
+        self.arrivals.add();
     }
 
     pub fn on_turn(&mut self) {
-        self.turns += 1;
+        self.turns.add();
     }
 
-    /// A newcomer joins a queue whose oldest caller has waited this long.
-    pub fn on_arrival(&mut self, oldest: Duration) {
+    /// A caller is overdue, and has `waited` so long. Returns whether there is a flood.
+    pub fn on_overdue(&mut self, waited: Duration) -> bool {
         let now = Instant::now();
-        self.arrivals += 1;
-        if now >= self.counted_from + PERIOD {
-            // Otherwise the process has been stopped, which says nothing of its callers.
-            let has_run = self.turns > 0 && now < self.counted_from + 2 * PERIOD;
-            if oldest >= BURST && has_run && 4 * self.arrivals >= 3 * self.turns {
-                self.lasts_until = now + EBB;
-            }
-            (self.counted_from, self.arrivals, self.turns) = (now, 0, 0);
-        }
+        // A gap also shows that the process has been stopped, which says nothing of its callers.
+        let since = self.overdue.filter(|(_, last)| now < *last + PERIOD).map_or(now, |(first, _)| first);
+        self.overdue = Some((since, now));
+        let has_lasted = waited >= LONGEST_WAIT && now >= since + PERIOD || now >= since + LONGEST_BURST;
+        let (arrivals, turns) = (self.arrivals.count(), self.turns.count());
+        let is_flood = self.lasts_until.is_some_and(|until| now < until)
+            || has_lasted && turns > 0 && 4 * arrivals >= 3 * turns;
+        self.lasts_until = is_flood.then_some(now + EBB);
+        is_flood
+    }
+}
+
+/// The events of the last [`PERIOD`].
+#[derive(Default)]
+struct Recent(VecDeque<Instant>);
+
+impl Recent {
+    fn add(&mut self) {
+        self.count();
+        self.0.push_back(Instant::now());
     }
 
-    pub fn turns_away(&mut self, waited: Duration) -> bool {
+    fn count(&mut self) -> usize {
         let now = Instant::now();
-        let is_hopeless = now < self.lasts_until && waited >= LONGEST_WAIT;
-        if is_hopeless {
-            self.lasts_until = now + EBB;
-        }
-        is_hopeless
+        while self.0.pop_front_if(|at| now >= *at + PERIOD).is_some() {}
+        self.0.len()
     }
 }

@@ -1,8 +1,8 @@
 //! Turns at answering a caller's hello, which is where a handshake begins to cost.
 //!
 //! Addresses take turns, and in a rush each one's newest caller goes first, who is the least likely to leave before being
-//! served. One of a crowd is turned away if its turn has not come soon. So is one of a smaller, lasting
-//! [flood](crate::flood).
+//! served. One of a crowd or of a [flood](crate::flood) is turned away if its turn has not come soon. Any other then goes
+//! first.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
@@ -14,13 +14,13 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::flood::{EBB, Flood};
+use crate::flood::{EBB, Flood, PERIOD};
 use crate::lock;
 
 /// It is a rush once someone has waited this long.
 const RUSH_AFTER: Duration = Duration::from_millis(50);
-/// One of a crowd is turned away after this long. Much sooner, and callers that dial again at once would take the door's
-/// time from the handshakes. Much later, and with its wait to be accepted it would meet a second of silence.
+/// A caller is overdue after this long. If it were turned away much sooner, callers that dial again at once would take the
+/// door's time from the handshakes. Much later, and with its wait to be accepted it would meet a second of silence.
 const LONGEST_SILENCE: Duration = Duration::from_millis(400);
 /// An address is in a crowd if serving all its callers takes more than this many turns. Fewer are slow only on a starved
 /// host or with a slow token, and all get their turn.
@@ -31,8 +31,7 @@ pub struct Turns(Arc<Mutex<Waiting>>);
 
 struct Waiting {
     free: usize,
-    /// Each address's callers, oldest first.
-    callers: BTreeMap<IpAddr, VecDeque<(Instant, oneshot::Sender<Turn>)>>,
+    callers: BTreeMap<IpAddr, Address>,
     /// Where the last turn went.
     last: Bound<IpAddr>,
     flood: Flood,
@@ -41,33 +40,60 @@ struct Waiting {
     tidied_at: Instant,
 }
 
+struct Address {
+    /// Oldest first.
+    callers: VecDeque<(Instant, oneshot::Sender<Turn>)>,
+    last_arrival: Instant,
+    has_had_turn_since: bool,
+}
+
 impl Waiting {
-    /// Whether a caller that has waited long must go. Those who remain of a crowd must too, or newcomers would bury them.
-    fn crowds_out(&mut self, from: IpAddr) -> bool {
+    /// Whether an overdue caller must go.
+    fn turns_away(&mut self, from: IpAddr, waited: Duration) -> bool {
+        let is_draining = |it: &Address| it.has_had_turn_since && it.last_arrival.elapsed() >= PERIOD;
+        self.flood.on_overdue(waited) && !self.callers.get(&from).is_some_and(is_draining)
+            || self.is_crowded(from)
+    }
+
+    /// Those who remain of a crowd count too, or they would hold up newcomers.
+    fn is_crowded(&mut self, from: IpAddr) -> bool {
         let now = Instant::now();
         if now >= self.tidied_at + EBB {
             self.tidied_at = now;
             self.crowded.retain(|_, until| now < *until);
         }
         let is_crowded = self.crowded.get(&from).is_some_and(|until| now < *until) || {
-            let own = self.callers.get(&from).map_or(0, VecDeque::len);
-            self.callers.values().take(MANY + 1).map(|it| it.len().min(own)).sum::<usize>() > MANY
+            let own = self.callers.get(&from).map_or(0, |it| it.callers.len());
+            self.callers.values().take(MANY + 1).map(|it| it.callers.len().min(own)).sum::<usize>() > MANY
         };
         self.crowded.extend(is_crowded.then_some((from, now + EBB)));
         is_crowded
     }
 
+    fn join(&mut self, from: IpAddr, caller: oneshot::Sender<Turn>) {
+        let now = Instant::now();
+        let callers = self.callers.remove(&from).map(|it| it.callers).unwrap_or_default();
+        let mut address = Address { callers, last_arrival: now, has_had_turn_since: false };
+        while address.callers.pop_front_if(|(_, caller)| caller.is_closed()).is_some() {}
+        address.callers.push_back((now, caller));
+        self.callers.insert(from, address);
+        self.flood.on_arrival();
+    }
+
     fn next(&mut self) -> Option<oneshot::Sender<Turn>> {
-        let (&address, _) = self.callers.range((self.last, Bound::Unbounded)).chain(&self.callers).next()?;
-        self.last = Bound::Excluded(address);
-        let callers = self.callers.get_mut(&address)?;
-        let oldest = callers.pop_front_if(|(since, _)| since.elapsed() < RUSH_AFTER);
+        let (&from, _) = self.callers.range((self.last, Bound::Unbounded)).chain(&self.callers).next()?;
+        self.last = Bound::Excluded(from);
+        let Address { callers, has_had_turn_since, .. } = self.callers.get_mut(&from)?;
+        // By then one that is to be turned away has gone.
+        let is_rush = |waited| (RUSH_AFTER..LONGEST_SILENCE + RUSH_AFTER).contains(&waited);
+        let oldest = callers.pop_front_if(|(since, caller)| caller.is_closed() || !is_rush(since.elapsed()));
         let (_, next) = oldest.or_else(|| callers.pop_back())?;
-        if callers.is_empty() {
-            self.callers.remove(&address);
-        }
         if !next.is_closed() {
+            *has_had_turn_since = true;
             self.flood.on_turn();
+        }
+        if callers.is_empty() {
+            self.callers.remove(&from);
         }
         Some(next)
     }
@@ -82,7 +108,7 @@ impl Turns {
             free: at_once,
             callers: BTreeMap::new(),
             last: Bound::Unbounded,
-            flood: Flood::new(),
+            flood: Flood::default(),
             crowded: HashMap::new(),
             tidied_at: Instant::now(),
         })))
@@ -101,25 +127,19 @@ impl Turns {
                 waiting.free = free;
                 return Ok(Turn(Some(self.clone())));
             }
-            let Waiting { callers, flood, .. } = &mut *waiting;
-            let callers = callers.entry(from).or_default();
-            while callers
-                .pop_front_if(|(since, caller)| caller.is_closed() || flood.turns_away(since.elapsed()))
-                .is_some()
-            {}
-            flood.on_arrival(callers.front().map_or(Duration::ZERO, |(since, _)| since.elapsed()));
-            callers.push_back((Instant::now(), sender));
+            waiting.join(from, sender);
         }
-        let crowded_out = async {
+        let turned_away = async {
+            let came = Instant::now();
             sleep(LONGEST_SILENCE).await;
-            while !lock(&self.0).crowds_out(from) {
+            while !lock(&self.0).turns_away(from, came.elapsed()) {
                 sleep(RUSH_AFTER).await;
             }
         };
         let turn = tokio::select! {
             biased;
             turn = turn => turn.ok(),
-            () = crowded_out => None,
+            () = turned_away => None,
         };
         turn.ok_or_else(|| {
             io::Error::other("connections keep coming faster than this machine can shake hands")
@@ -143,7 +163,7 @@ impl Drop for Turn {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::flood::{BURST, LONGEST_WAIT};
+    use crate::flood::LONGEST_WAIT;
 
     const HANDSHAKE: Duration = Duration::from_millis(10);
 
@@ -177,8 +197,8 @@ mod tests {
         let (flood, burst) =
             tokio::join!(waits(&turns, 1, [HANDSHAKE / 2; 2000]), waits(&turns, 2, [Duration::ZERO; 250]));
         let (early, late) = flood.split_at(600);
-        assert!(early.iter().all(|(waited, _)| *waited <= BURST + 2 * LONGEST_WAIT));
-        assert!(late.iter().all(|(waited, _)| *waited <= 2 * LONGEST_WAIT + HANDSHAKE));
+        assert!(early.iter().all(|(waited, _)| *waited <= LONGEST_WAIT + RUSH_AFTER));
+        assert!(late.iter().all(|(waited, _)| *waited <= LONGEST_SILENCE));
         assert!(flood.iter().filter(|(_, had_turn)| *had_turn).count() >= 750);
         assert!(burst.iter().all(|(_, had_turn)| *had_turn));
     }
@@ -189,6 +209,25 @@ mod tests {
         waits(&turns, 1, [HANDSHAKE / 2; 1000]).await;
         let gaps = [EBB].into_iter().chain([Duration::ZERO; 400]).chain([2 * HANDSHAKE; 400]);
         assert!(waits(&turns, 1, gaps).await.iter().all(|(_, had_turn)| *had_turn));
+    }
+
+    /// P3600.
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_any_size_leaves_nobody_a_second_of_silence() {
+        for gap_ms in [2, 5, 8, 9] {
+            let (turns, gap) = (Turns::new(1), Duration::from_millis(gap_ms));
+            let waits = waits(&turns, 1, [gap; 1500]).await;
+            assert!(waits.iter().all(|(waited, _)| *waited <= LONGEST_WAIT + RUSH_AFTER), "{gap:?}");
+            let in_time = waits[1000..].iter().filter(|(waited, _)| *waited <= RUSH_AFTER).count() as u32;
+            assert!(in_time * HANDSHAKE >= 450 * gap, "{gap:?}: {in_time}");
+        }
+    }
+
+    /// P1.
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_that_takes_a_second_to_arrive_is_served_in_full() {
+        let waits = waits(&Turns::new(1), 1, [3 * HANDSHAKE / 5; 160]).await;
+        assert!(waits.iter().all(|(_, had_turn)| *had_turn));
     }
 
     /// S2415.

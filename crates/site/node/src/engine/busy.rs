@@ -43,6 +43,12 @@ impl BusyNodes {
         self.has_heard.store(true, Ordering::Relaxed);
     }
 
+    /// Unless its word has lapsed.
+    pub fn told_at(&self, node: NodeId) -> Option<Instant> {
+        let at = self.heard.lock().expect("never poisoned").get(&node)?.0;
+        Some(at).filter(|at| at.elapsed() < WORD_LASTS)
+    }
+
     pub fn backlog_at(&self, node: NodeId, now: impl FnOnce() -> Instant) -> Duration {
         if !self.has_heard.load(Ordering::Relaxed) {
             return Duration::ZERO;

@@ -11,17 +11,16 @@ use keybraid_https::{Backlog, Turn};
 use tokio::time::{Instant, sleep_until};
 
 use super::insistence::Insistence;
-use super::throttle::{Claim, Queue};
+use super::throttle::{Claim, Outlook, Queue, Throttles, Verdict};
 use super::{KeyService, shedding};
 use crate::refused::{Asker, Cause};
 
 /// The status lists a pair for far longer than this after a refusal.
 const LIST_EVERY: Duration = Duration::from_secs(1);
 
-/// A connection that has been open this long without a request is its caller's spare one. A call on it at a standby is a
-/// second try, and while the active machine has such a queue, the first is still in that.
+/// A connection that has been open this long without a request is its caller's spare one. A call on it at a standby is
+/// taken for a [second try](super::second_tries).
 const SPARE_AFTER: Duration = Duration::from_secs(1);
-const SECOND_TRIES_FROM: Duration = Duration::from_millis(35);
 
 /// All that the shedding of a call depends on, beside the queues.
 #[derive(Clone, Copy)]
@@ -32,6 +31,15 @@ pub(super) struct Terms {
     pub is_slave: bool,
     pub has_partner: bool,
     pub work: u32,
+}
+
+/// The queues that a call meets after the line.
+#[derive(Clone, Copy, Default)]
+struct Beyond {
+    /// At this machine.
+    behind: Duration,
+    at_partner: Duration,
+    at_peer: Duration,
 }
 
 /// A call for new keys by a pair that may be asked to pause.
@@ -57,6 +65,8 @@ pub(super) struct Excess {
     unused_since: Option<Instant>,
     /// The request is the first on a spare connection.
     is_spare: bool,
+    /// It has been refused as a second try. The first may yet be served, so that asks for no pause.
+    is_second_try: bool,
     last: Option<LastCall>,
     insistence: Insistence,
 }
@@ -68,10 +78,35 @@ impl Excess {
 
     fn begin(&mut self, digest: Option<u64>, came: Instant) {
         let repeats = std::mem::replace(&mut self.digest, digest) == digest && digest.is_some();
-        (self.lot, self.may_pause, self.has_passed) = (None, false, false);
+        (self.lot, self.may_pause, self.has_passed, self.is_second_try) = (None, false, false, false);
         self.insistence.on_request(came, repeats);
         self.is_spare =
             self.unused_since.take_if(|_| digest.is_some()).is_some_and(|at| came >= at + SPARE_AFTER);
+    }
+
+    /// For a master's call.
+    fn judge(&mut self, throttles: &Throttles, terms: Terms, turn: &Turn, beyond: Beyond) -> Verdict {
+        let Terms { priority, nodes: [own, other], has_partner, work, .. } = terms;
+        let (Backlog { expected, demand, .. }, Beyond { behind, at_partner, at_peer }) =
+            (turn.backlog, beyond);
+        let share = shedding::share(turn.waited + behind, at_peer, priority, has_partner);
+        let is_late = share > 0.0 && *self.lot.get_or_insert_with(rand::random) < share;
+        if !matches!(priority, Priority::Bulk | Priority::Normal)
+            || std::mem::replace(&mut self.has_passed, true)
+        {
+            return Verdict { is_admitted: !is_late, is_overload: false };
+        }
+        let claim = Claim { is_bulk: priority == Priority::Bulk, insists: self.insistence.is_on(), work };
+        let queues = [
+            Queue { node: own, wait: (expected + behind).max(at_partner), in_line: expected },
+            Queue { node: other, wait: at_peer, in_line: Duration::ZERO },
+        ];
+        let outlook = Outlook { demand, wait: expected + behind + at_peer, has_partner };
+        throttles.judge(
+            &queues[..if other == own { 1 } else { 2 }],
+            outlook,
+            Some(claim).filter(|_| !is_late),
+        )
     }
 
     pub fn forget_call(&mut self) {
@@ -113,8 +148,8 @@ impl KeyService {
 
     /// Holds an insistent caller's refusal, and returns any pause that a refusal should ask for.
     pub(super) async fn pause_after(&self, excess: &mut Excess) -> Option<u32> {
-        let Excess { may_pause, insistence, last, .. } = excess;
-        if !*may_pause {
+        let Excess { may_pause, is_second_try, insistence, last, .. } = excess;
+        if !*may_pause || *is_second_try {
             insistence.end();
             return None;
         }
@@ -127,17 +162,26 @@ impl KeyService {
         Some(pause_ms).filter(|ms| *ms > 0)
     }
 
+    pub(super) async fn sheds_second_try(&self, excess: &mut Excess, terms: Terms) -> bool {
+        let Terms { priority, nodes: [own, _], is_slave, .. } = terms;
+        let told_at = || self.engine.busy_nodes.told_at(own).filter(|_| self.engine.partner.is_standby());
+        excess.is_second_try = excess.is_spare
+            && !is_slave
+            && matches!(priority, Priority::Bulk | Priority::Normal)
+            && Box::pin(self.second_tries.refuses(told_at)).await;
+        excess.is_second_try
+    }
+
     /// It also tells those who add to this machine's queue. A request that has passed can be asked about again. Only a
     /// large one has waited since, and may be shed for that.
     pub(super) fn is_shed(&self, excess: &mut Excess, terms: Terms, turn: &Turn) -> bool {
-        let Terms { priority, nodes: [own, other], is_slave, has_partner, work } = terms;
+        let Terms { nodes: [own, other], is_slave, has_partner, work, .. } = terms;
         if excess.has_passed && work == 1 {
             return false;
         }
-        let Backlog { waited, expected } = turn.backlog;
-        let behind = self.sojourns.queue(waited);
+        let behind = self.sojourns.queue(turn.backlog.waited);
         if is_slave || has_partner {
-            self.engine.report_backlog(if is_slave { other } else { own }, expected + behind);
+            self.engine.report_backlog(if is_slave { other } else { own }, turn.backlog.expected + behind);
         }
         if is_slave {
             return false;
@@ -145,22 +189,7 @@ impl KeyService {
         let [at_partner, at_peer] =
             [own, other].map(|node| self.engine.busy_nodes.backlog_at(node, std::time::Instant::now));
         let at_peer = if other == own { Duration::ZERO } else { at_peer };
-        let share = shedding::share(turn.waited + behind, at_peer, priority, has_partner);
-        let is_late = share > 0.0 && *excess.lot.get_or_insert_with(rand::random) < share;
-        if !matches!(priority, Priority::Bulk | Priority::Normal)
-            || std::mem::replace(&mut excess.has_passed, true)
-        {
-            return is_late;
-        }
-        let is_second_try =
-            at_partner >= SECOND_TRIES_FROM && excess.is_spare && self.engine.partner.is_standby();
-        let claim = Claim { is_bulk: priority == Priority::Bulk, insists: excess.insistence.is_on(), work };
-        let queues = [
-            Queue { node: own, wait: (expected + behind).max(at_partner), in_line: expected },
-            Queue { node: other, wait: at_peer, in_line: Duration::ZERO },
-        ];
-        let claim = Some(claim).filter(|_| !is_late && !is_second_try);
-        let verdict = self.throttles.judge(&queues[..if other == own { 1 } else { 2 }], claim);
+        let verdict = excess.judge(&self.throttles, terms, turn, Beyond { behind, at_partner, at_peer });
         if verdict.is_overload && !verdict.is_admitted {
             self.pause.begin();
         }
@@ -170,7 +199,7 @@ impl KeyService {
     pub(super) fn note_shed(&self, excess: &Excess) {
         self.shed.fetch_add(1, Ordering::Relaxed);
         // A longer pause would keep away only those who heed it.
-        if !excess.insistence.is_on() {
+        if !excess.insistence.is_on() && !excess.is_second_try {
             self.pause.on_refusal();
         }
     }
@@ -178,7 +207,43 @@ impl KeyService {
 
 #[cfg(test)]
 mod tests {
+    use keybraid_https::Demand;
+
     use super::*;
+
+    /// For so long, each millisecond has two calls of each class, which have all met this wait in the line. Returns how
+    /// many bulk, normal and critical ones were shed.
+    async fn shed(throttles: &Throttles, ms: u32, wait_ms: u64) -> [u32; 3] {
+        let (mut turn, waited, mut shed) = (Turn::default(), Duration::from_millis(wait_ms), [0; 3]);
+        (turn.waited, turn.backlog) = (waited, Backlog { waited, expected: waited, demand: Demand::Steady });
+        for _ in 0..2 * ms {
+            tokio::time::advance(Duration::from_micros(500)).await;
+            for (priority, shed) in
+                [Priority::Bulk, Priority::Normal, Priority::Critical].into_iter().zip(&mut shed)
+            {
+                let terms = Terms {
+                    priority,
+                    nodes: [0, 1].map(NodeId),
+                    is_slave: false,
+                    has_partner: true,
+                    work: 1,
+                };
+                *shed +=
+                    u32::from(!Excess::new().judge(throttles, terms, &turn, Beyond::default()).is_admitted);
+            }
+        }
+        shed
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_burst_spares_bulk_calls_and_a_standing_queue_spares_critical_ones() {
+        let throttles = Throttles::default();
+        assert_eq!(shed(&throttles, 1000, 0).await, [0; 3]);
+        assert_eq!(shed(&throttles, 100, 55).await, [0; 3]);
+        shed(&throttles, 2000, 100).await;
+        let [bulk, normal, critical] = shed(&throttles, 1000, 100).await;
+        assert!(bulk == 2000 && normal > 1000 && critical == 0, "{bulk}, {normal}, {critical}");
+    }
 
     /// P3570.
     #[test]

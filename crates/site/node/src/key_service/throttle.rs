@@ -1,7 +1,7 @@
 //! Bounds the rate at which bulk and normal calls for new keys are admitted, once a node's queue shows an overload.
 //!
 //! A backlog that a stall or a burst has left drains by itself. So the bound comes into force only when the queue stands,
-//! or is too long to be served in time. It is a token bucket. Its rate starts from what has lately been admitted, and
+//! or will go on growing. It is a token bucket. Its rate starts from what has lately been admitted, and
 //! follows the queue's distance from its target, at once and by accumulation. A share refused at random would follow the
 //! offered load instead, which retries multiply, and would swing between serving all and none.
 
@@ -10,10 +10,18 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use keybraid_core::NodeId;
+use keybraid_https::Demand;
 use tokio::time::Instant;
 
 /// A call that meets a longer line cannot count on its rekey being in time.
 const TOO_LONG: Duration = Duration::from_millis(110);
+/// In a surge, or soon after an overload, a rekey that meets this much queue in all shows one. With a partner it must show
+/// before callers have met 50 ms of silence, since their second tries would then keep the queue from draining.
+const EARLY: Duration = Duration::from_millis(60);
+const EARLY_WITH_PARTNER: Duration = Duration::from_millis(25);
+/// An overload that has lasted may return for this long, with the callers that it has asked to pause.
+const MAY_RETURN_FOR: Duration = Duration::from_secs(3);
+const HAS_LASTED: Duration = Duration::from_millis(350);
 /// A queue of this length stands once it has lasted this long. The backlog of a takeover is shorter by then.
 const STANDING: Duration = Duration::from_millis(75);
 const STANDS_AFTER: Duration = Duration::from_millis(300);
@@ -32,11 +40,11 @@ const LEAST_TIMES: f32 = 0.6;
 const LEAST_PER_S: f32 = 100.0;
 /// A longer gap between two calls is a stall or a lull, and says nothing about the queue.
 const LONGEST_STEP: Duration = Duration::from_millis(20);
-/// The bound is lifted after this long without need, by when callers that have paused are coming back.
-const LIFTED_AFTER: Duration = Duration::from_secs(1);
+/// The bound is lifted after this long without need, or it would shed one burst after another.
+const LIFTED_AFTER: Duration = Duration::from_millis(200);
 /// What the bucket holds, and how far normal calls may overdraw it, as time at its rate.
 const DEPTH_S: f32 = 0.015;
-const OVERDRAFT_S: f32 = 0.03;
+const OVERDRAFT_S: f32 = 0.02;
 /// A pair that insists is behind, and will ask for several keys in a row.
 const INSISTENT_TOKENS: f32 = 4.0;
 
@@ -59,6 +67,14 @@ pub(super) struct Queue {
     pub in_line: Duration,
 }
 
+/// What a call meets on its whole way.
+#[derive(Clone, Copy)]
+pub(super) struct Outlook {
+    pub demand: Demand,
+    pub wait: Duration,
+    pub has_partner: bool,
+}
+
 pub(super) struct Verdict {
     pub is_admitted: bool,
     /// A bound is in force on its way.
@@ -72,12 +88,12 @@ pub(super) struct Throttles(Mutex<HashMap<NodeId, Throttle>>);
 impl Throttles {
     /// For a call that passes these distinct nodes. One that is refused for another reason has no `claim`, and still
     /// shows the queues.
-    pub fn judge(&self, queues: &[Queue], claim: Option<Claim>) -> Verdict {
+    pub fn judge(&self, queues: &[Queue], outlook: Outlook, claim: Option<Claim>) -> Verdict {
         let (mut all, now) = (self.0.lock().expect("no holder panics"), Instant::now());
         let mut verdict = Verdict { is_admitted: claim.is_some(), is_overload: false };
         for queue in queues {
             let throttle = all.entry(queue.node).or_default();
-            throttle.observe(now, queue);
+            throttle.observe(now, queue, outlook);
             verdict.is_admitted &= claim.is_some_and(|claim| throttle.allows(now, claim));
             verdict.is_overload |= throttle.is_in_force(now);
         }
@@ -94,6 +110,8 @@ struct Throttle {
     /// For how long the queue has stood.
     stood: Duration,
     in_force_until: Option<Instant>,
+    in_force_for: Duration,
+    may_return_until: Option<Instant>,
     /// Tokens a second: what keeps the queue as it is, and what is given now.
     usual: f32,
     rate: f32,
@@ -105,7 +123,15 @@ impl Throttle {
         self.in_force_until.is_some_and(|until| now < until)
     }
 
-    fn observe(&mut self, now: Instant, queue: &Queue) {
+    fn will_grow(&self, now: Instant, queue: &Queue, Outlook { demand, wait, has_partner }: Outlook) -> bool {
+        let may_return = self.may_return_until.is_some_and(|until| now < until);
+        let is_rising = demand >= if may_return { Demand::Steady } else { Demand::Surging };
+        // Only the node that has most of the queue is overloaded.
+        let is_early = wait >= if has_partner { EARLY_WITH_PARTNER } else { EARLY } && 2 * queue.wait >= wait;
+        is_rising && is_early && !self.is_in_force(now) || demand >= Demand::Heavy && queue.in_line > TOO_LONG
+    }
+
+    fn observe(&mut self, now: Instant, queue: &Queue, outlook: Outlook) {
         let gap = self.seen_at.replace(now).map_or(Duration::MAX, |at| now.saturating_duration_since(at));
         let step = gap.min(LONGEST_STEP);
         let stands = queue.wait > STANDING && gap < STANDS_AFTER;
@@ -113,16 +139,22 @@ impl Throttle {
             if stands { self.stood + step } else { self.stood.saturating_sub(gap.saturating_mul(2)) };
         let change = step.as_secs_f32() / USUAL_OVER_S;
         if !self.is_in_force(now) {
-            (self.usual, self.tokens) = (self.usual * (1.0 - change), 0.0);
+            (self.usual, self.tokens, self.in_force_for) = (self.usual * (1.0 - change), 0.0, Duration::ZERO);
         }
-        if queue.in_line > TOO_LONG || stands && (self.stood >= STANDS_AFTER || self.is_in_force(now)) {
+        if self.will_grow(now, queue, outlook)
+            || stands && (self.stood >= STANDS_AFTER || self.is_in_force(now))
+        {
             self.in_force_until = Some(now + LIFTED_AFTER);
         }
         if self.is_in_force(now) {
+            self.in_force_for += step;
+            if self.in_force_for >= HAS_LASTED {
+                self.may_return_until = Some(now + MAY_RETURN_FOR);
+            }
             let queue_ms = queue.wait.as_secs_f32() * 1e3;
             let times = (TARGET_MS + GENTLE_MS) / (queue_ms + GENTLE_MS);
             // Tokens that nobody takes show nothing about what the machine could do.
-            if times < 1.0 || self.tokens < self.rate * DEPTH_S / 2.0 {
+            if self.tokens < self.rate * DEPTH_S / 2.0 {
                 self.usual = (self.usual * (1.0 + (times.max(LEAST_TIMES) - 1.0) * change)).max(LEAST_PER_S);
             }
             self.rate = self.usual * if queue_ms < EMPTY_MS { SPARE_TIMES } else { times };
@@ -174,6 +206,7 @@ mod tests {
         on_their_way: VecDeque<f32>,
         queue_ms: f32,
         longest_ms: f32,
+        demand: Option<Demand>,
     }
 
     impl Machine {
@@ -185,8 +218,11 @@ mod tests {
                 advance(Duration::from_millis(1)).await;
                 let (wait, mut work) = (Duration::from_secs_f32(self.queue_ms / 1e3), 0);
                 let queue = [Queue { node: NodeId(0), wait, in_line: wait }];
+                let outlook =
+                    Outlook { demand: self.demand.unwrap_or(Demand::Steady), wait, has_partner: true };
                 for ((claim, count), admitted) in offered.into_iter().zip(&mut admitted) {
-                    let these = (0..count).filter(|_| self.throttles.judge(&queue, Some(claim)).is_admitted);
+                    let these =
+                        (0..count).filter(|_| self.throttles.judge(&queue, outlook, Some(claim)).is_admitted);
                     let these = these.count() as u32;
                     (*admitted, work) = (*admitted + these, work + these * claim.work);
                 }
@@ -219,6 +255,34 @@ mod tests {
             assert!(share * times > 0.97 && machine.longest_ms < 40.0, "{share}, {} ms", machine.longest_ms);
             machine.run(50, [(SMALL, 9)]).await;
             assert_eq!(machine.run(1000, [(SMALL, 9)]).await, [1.0]);
+        }
+    }
+
+    /// S2420.
+    #[tokio::test(start_paused = true)]
+    async fn an_overload_that_begins_or_returns_is_met_before_its_queue_is_long() {
+        let mut machine = Machine::default();
+        machine.run(2000, [(SMALL, 5)]).await;
+        for demand in [Demand::Surging, Demand::Steady] {
+            machine.demand = Some(demand);
+            machine.run(1000, [(SMALL, 20)]).await;
+            assert!(machine.longest_ms < 55.0, "{demand:?}: {} ms", machine.longest_ms);
+            machine.run(1500, [(SMALL, 5)]).await;
+        }
+    }
+
+    /// P3702.
+    #[tokio::test(start_paused = true)]
+    async fn pairs_that_ask_on_the_same_tick_are_served_as_soon_as_an_overload_is_over() {
+        let mut machine = Machine::default();
+        for _ in 0..3000 {
+            machine.queue_ms = 100.0;
+            machine.run(1, [(SMALL, 1)]).await;
+        }
+        (machine.queue_ms, machine.demand) = (0.0, Some(Demand::Heavy));
+        for _ in 0..3 {
+            machine.run(950, []).await;
+            assert_eq!(machine.run(50, [(SMALL, 20)]).await, [1.0]);
         }
     }
 
