@@ -12,7 +12,7 @@ MESH = "west-a a-east west-b b-east a-north b-north a-c b-c"
 SHAPE = Shape({"west": ["alice"], "east": ["bob"], "north": (), "a": (), "b": (), "c": ()}, links(MESH, 300))
 
 
-@bug("W3724", "open", "collected key is recorded as expired", seconds=30)
+@bug("W3724", "fixed", seconds=30)
 def its_second_home_has_stopped(control: bool) -> Faults:
     with bundle(SHAPE) as net:
         # So that none of the three is another's recorder.

@@ -1,6 +1,6 @@
 # W3724: a collected key is recorded as `expired` if its slave has moved away and back
 
-**Known issue.** It takes a node that stops, or loses its disk, before it has reported a moved slave's collection. The slave then returns to his first node, and the key ends.
+It takes a node that stops, or loses its disk, before it has reported a moved slave's collection. The slave then returns to his first node, and the key ends.
 
 **Found by** a model testing the audit trail, on bc15efe4. Release 0.5.0 has it too.
 
@@ -14,6 +14,8 @@
 
 **Cause,** by reading. `Issued::audit_end` (`stock/ledger/key.rs`) takes the word of the slave's present home for proof. It does not ask whether he has lived elsewhere since the key was issued.
 
-**A fix to try.** Record `unknown` if the slave has moved since the key was issued, or if the key has been sent on.
+**Fix.** A key ends as `unknown` if its slave has lived at any third node since he first lived at the key's destination. A stay has no date that a key's could be compared with.
 
-**Test.** `bugs/cases/w3724_expired_after_a_move_and_back.py`.
+**Cost.** Once a slave has returned to a former node, all of his keys that end uncollected there are `unknown`, however much later they were issued. A move of a slave with a recovery node counts as a stay at that node too.
+
+**Test.** `bugs/cases/w3724_expired_after_a_move_and_back.py`, which failed without the fix.

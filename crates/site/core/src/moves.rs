@@ -55,6 +55,12 @@ impl History {
         stays.map(|stay| stay.node).chain([self.home])
     }
 
+    /// Whether it has lived anywhere but there and at its present home, since it first lived at `node`.
+    pub(crate) fn has_strayed(&self, node: NodeId) -> bool {
+        let mut since = self.earlier.iter().map(|stay| stay.node).skip_while(|it| *it != node);
+        since.any(|it| it != node && it != self.home)
+    }
+
     /// Its last stay at `node`, and where it went from there. After a recovery, that is its recovery node.
     pub(crate) fn departure_from(&self, node: NodeId) -> Option<(&Stay, NodeId)> {
         let place = self.earlier.iter().rposition(|stay| stay.node == node).filter(|_| self.home != node)?;
