@@ -61,7 +61,10 @@ fn one_lost_disk_excuses_no_key_between_two_applications_of_its_node() {
 fn one_lost_disk_excuses_no_new_keys_for_a_retry_while_the_first_wait() {
     let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(20.0, &AT_10_S));
     assert_eq!(retry(&[crash(MASTER, 11.0, 0.0)]), [Kind::KeyMismatch]);
-    let found = retry(&[crash(MASTER, 11.0, 0.0), crash(SLAVE, 12.0, 0.0)]);
+    let both = [crash(MASTER, 11.0, 0.0), crash(SLAVE, 12.0, 0.0)];
+    assert_eq!(retry(&both), [], "the keys were seen to go, so they have ended");
+    let left = Exchange { went_with_disks: false, ..AT_10_S };
+    let found = after(&both, |safety| safety.retry_got_new_keys(20.0, &left));
     assert_eq!(found, [Kind::KeyMismatch], "no recorder has lost its disk");
 }
 
