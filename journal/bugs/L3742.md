@@ -16,8 +16,8 @@
 
 **Cause** (read; the counts fit). `is_about_the_key` in `crates/site/device/src/device.rs` takes any 4xx but 408 and 429 for a lacking key. Only for 401 and 403 does it ask whether the status is refused too. Each `Lacking` then flushes eight times as much as the last. [L2590](L2590.md)'s window does not apply.
 
-**Fix.** At a device that has served its status in this run, a 4xx means a lacking key only if it still does.
+**Fix.** At a device that has served its status in this run, a 4xx means a lacking key unless its status now gets the same.
 
 **Cost.** One more request for each refused fetch. A device whose status this run has never seen is judged as before, since it may have none.
 
-**Test.** `a_far_end_that_begins_to_refuse_its_status_too_lacks_no_key` in `crates/site/device/tests/device.rs`. The script, which failed without the fix, holds with it.
+**Test.** `a_far_end_that_begins_to_refuse_its_status_alike_lacks_no_key` in `crates/site/device/tests/device.rs`. The script, which failed without the fix, holds with it.

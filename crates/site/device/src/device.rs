@@ -24,9 +24,10 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// waits that double from the first of these to the last. A longer one would let a small store overflow.
 const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(160);
 const LATEST_KEY: Duration = Duration::from_millis(2500);
-/// A device that serves its status, and fails this many fetches in a row with no 4xx, is taken to lack their keys. It may
-/// only be half out of service, so each such verdict takes as many more.
-const FAILURES_TO_A_LACK: u32 = 3;
+/// A device that serves its status, and has failed so many fetches in a row with no 4xx, is taken to lack their keys. It may
+/// only be half out of service. Each such verdict drops eight times as much as the last, so it takes eight times as long,
+/// and an outage costs about five times the key that the link makes in it.
+const FAILURES_TO_A_LACK: [u32; 6] = [3, 5, 40, 320, 2560, 20_480];
 /// A device that overstates its batch limit costs a fetch one refusal for this many batches.
 const STEADY_BATCHES: u32 = 4;
 /// How stale the eavesdropping alarm may be while key flows, and while it does not.
@@ -58,9 +59,10 @@ pub struct Device {
     name: DeviceName,
     limits: DeviceLimits,
     profile: Option<(Profile, Instant)>,
-    /// It has served its status in this run.
+    /// It has served its status in this run, and no key since that last failed.
     has_status: bool,
-    /// The fetches in a row that it has failed with no 4xx, although it served its status.
+    is_status_failing: bool,
+    /// The fetches since its last key that it has failed with no 4xx, although it served its status.
     failures: u32,
     last_key: Instant,
     /// After the last draw.
@@ -78,6 +80,7 @@ impl Device {
             name,
             limits,
             has_status: false,
+            is_status_failing: false,
             failures: 0,
             profile: None,
             last_key: Instant::now(),
@@ -108,20 +111,20 @@ impl Device {
     pub async fn fetch(&mut self, ids: &[DeviceKeyId]) -> Result<Secret, FetchFailure> {
         let outcome =
             timeout(FETCH_TIMEOUT, self.try_fetch(ids)).await.unwrap_or_else(|late| Err(late.into()));
-        let failures = std::mem::take(&mut self.failures);
         match outcome.inspect_err(|cause| self.give_up("fetch", cause)) {
             Ok(bytes) => {
-                self.last_key = Instant::now();
+                (self.last_key, self.failures) = (Instant::now(), 0);
+                self.has_status &= !self.is_status_failing;
                 Ok(bytes)
             }
-            Err(cause) if self.is_about_the_key(&cause, failures).await => Err(FetchFailure::Lacking),
+            Err(cause) if self.is_about_the_key(&cause).await => Err(FetchFailure::Lacking),
             Err(_) => Err(FetchFailure::Other),
         }
     }
 
     /// Devices differ in how they refuse a key that they no longer have. One that is out of service, or shuts this node
-    /// out, refuses its status too, and then the other end's backlog is good.
-    async fn is_about_the_key(&mut self, failure: &ClientError, earlier_failures: u32) -> bool {
+    /// out, refuses its status in the same way, and then the other end's backlog is good.
+    async fn is_about_the_key(&mut self, failure: &ClientError) -> bool {
         let refusal = match failure {
             ClientError::Api(ApiError {
                 status: StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS,
@@ -132,18 +135,13 @@ impl Device {
             _ => return false,
         };
         let status = self.calls.status().await;
-        match refusal {
-            None if status.is_ok() => {
-                self.failures = (earlier_failures + 1) % FAILURES_TO_A_LACK;
-                self.failures == 0
-            }
-            None => false,
-            Some(_) if self.has_status => status.is_ok(),
-            Some(refusal @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)) => {
-                !matches!(status, Err(ClientError::Api(ApiError { status, .. })) if status == refusal)
-            }
-            Some(_) => true,
-        }
+        let Some(refusal) = refusal else {
+            self.failures += u32::from(status.is_ok());
+            return status.is_ok() && FAILURES_TO_A_LACK.contains(&self.failures);
+        };
+        let is_alike = matches!(status, Err(ClientError::Api(ApiError { status, .. })) if status == refusal);
+        !(is_alike
+            && (self.has_status || matches!(refusal, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)))
     }
 
     /// As of its last status and draw, on a link whose nominal rate is `bytes_per_s`.
@@ -308,7 +306,7 @@ impl Device {
         }
         let profile = match self.calls.status().await {
             Ok(status) => {
-                self.has_status = true;
+                (self.has_status, self.is_status_failing) = (true, false);
                 Profile::new(&status, self.limits)
             }
             Err(ClientError::Io(silence)) if silence.kind() == ErrorKind::TimedOut => {
@@ -317,6 +315,7 @@ impl Device {
             // A device with no usable status may still serve keys. That withdraws no alarm.
             Err(cause) => {
                 self.complain("status", &cause);
+                self.is_status_failing = true;
                 let eavesdropping = self.known_profile().is_some_and(|known| known.eavesdropping);
                 Profile { eavesdropping, ..Profile::new(&Status::default(), self.limits) }
             }

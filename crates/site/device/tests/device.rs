@@ -330,27 +330,34 @@ async fn a_far_end_that_says_it_has_no_such_key_is_told_from_one_that_fails() {
     }
 }
 
-/// L3742.
+/// L3742 and S3784.
 #[tokio::test]
-async fn a_far_end_that_begins_to_refuse_its_status_too_lacks_no_key() {
-    let is_out = Arc::new(Mutex::new(false));
-    let is_out_now = is_out.clone();
+async fn a_far_end_that_begins_to_refuse_its_status_alike_lacks_no_key() {
+    let status = Arc::new(Mutex::new(StatusCode::OK));
+    let status_now = status.clone();
     let answer = move |_, request: HttpRequest| {
-        std::future::ready(match Call::of(&request, &KeyLimits::NODE).map(|call| call.action) {
-            Ok(Action::Status) if !*is_out_now.lock().unwrap() => {
+        let action = Call::of(&request, &KeyLimits::NODE).map(|call| call.action);
+        std::future::ready(match (action, *status_now.lock().unwrap()) {
+            (Ok(Action::Status), StatusCode::OK) => {
                 keybraid_https::response::json(StatusCode::OK, &Status::default())
             }
+            (Ok(Action::Status), status) => response::error(ApiError::new(status, "no status")),
             _ => response::error(ApiError::new(StatusCode::NOT_FOUND, "no such page")),
         })
     };
     let site = Site::start(ServeLimits::default(), answer).await;
     let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
-    assert_eq!(device.fetch(&["id".into()]).await, Err(FetchFailure::Lacking));
-    *is_out.lock().unwrap() = true;
-    assert_eq!(device.fetch(&["id".into()]).await, Err(FetchFailure::Other));
+    for (answer, failure) in [
+        (StatusCode::OK, FetchFailure::Lacking),
+        (StatusCode::NOT_FOUND, FetchFailure::Other),
+        (StatusCode::INTERNAL_SERVER_ERROR, FetchFailure::Lacking),
+    ] {
+        *status.lock().unwrap() = answer;
+        assert_eq!(device.fetch(&["id".into()]).await, Err(failure), "with {answer} for its status");
+    }
 }
 
-/// S3741.
+/// S3741 and L3785.
 #[tokio::test]
 async fn a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them() {
     let failures = async |is_empty: bool| {
@@ -366,14 +373,14 @@ async fn a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them(
         let site = Site::start(ServeLimits::default(), answer).await;
         let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
         let mut failures = Vec::new();
-        for _ in 0..4 {
+        for _ in 0..6 {
             failures.push(device.fetch(&["id".into()]).await.unwrap_err());
         }
         failures
     };
     use FetchFailure::*;
     let (refused, empty) = tokio::join!(failures(false), failures(true));
-    assert_eq!([refused, empty], [[Other, Other, Lacking, Other]; 2]);
+    assert_eq!([refused, empty], [[Other, Other, Lacking, Other, Lacking, Other]; 2]);
 }
 
 #[tokio::test]
