@@ -6,7 +6,7 @@ Any node can send false `issued-copy` and `delivered-copy` entries, and enough o
 
 **Cause.** A recorder writes the copies that it is sent into its own trail, and `[audit] megabytes` drops the oldest entries, whoever wrote them. It cannot check that a copy is true.
 
-**Fix** (`audit/own.rs`). The machine's latest own entries are stored again as they leave the chain's start, up to half of the size limit before compression. That is about a fifth of the trail. A sample of 32 blocks gives the date from which they fit, eight times in each turn of the trail. Copies can use the rest, whoever sends them.
+**Fix** (`audit/own.rs`). The machine's latest own entries are stored again as they leave the chain's start, up to half of the size limit before compression. That is about a fifth of the trail. Gaps are left out, since the trail's beginning then says as much. A sample of 32 blocks gives the date from which they fit, eight times in each turn of the trail. Copies can use the rest, whoever sends them.
 
 A budget for each sender was not taken. A copy does not say which node sent it, and a chain can only lose its start. Refusing a full sender would also leave its entries on one disk.
 

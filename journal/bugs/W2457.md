@@ -6,7 +6,7 @@ Its trail records a start from an old disk, and `verify` exits with 1.
 
 **Cause.** Witnesses keep the end of each trail, and a trail that lacks that end records `rolled-back`. An operator's replacement excuses that only for a machine with a partner, which has the entries. A lone machine's entries are really lost, but the trail does not say that an operator knew.
 
-**Fix.** The entry came from the core's `rolled-back` alarm, which cannot tell a replaced machine from an emptied disk. The ends that witnesses keep can, by the revoked certificate. So a run that began its trail leaves the entry to those. It records `replaced`, which `verify` prints and passes. An emptied disk still records `rolled-back`.
+**Fix.** The entry came from the core's `rolled-back` alarm, which cannot tell a replaced machine from an emptied disk. The ends that witnesses keep can, by the revoked certificate. So a run that began its trail waits for those. If one is its predecessor's, it records `replaced`, which `verify` prints and passes. An emptied disk still records `rolled-back`.
 
 **Cost.** `verify` of the live trails no longer fails for what the replaced machine's trail alone had. `replace` exports that if it can, and queries report the gap. The lying witness is [W3681](W3681.md).
 

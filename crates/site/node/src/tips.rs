@@ -59,6 +59,8 @@ struct Readers {
     gave_up_at: Option<Instant>,
     /// The trail says that this run is not witnessed.
     are_warned: bool,
+    /// The store has been told that it is.
+    is_witnessed: bool,
 }
 
 #[derive(Clone)]
@@ -125,6 +127,11 @@ impl Tips {
     }
 
     async fn warn(&self, readers: &mut Readers, is_in_doubt: bool) -> Result<()> {
+        if !is_in_doubt && !readers.is_witnessed {
+            let audit = self.audit.clone();
+            spawn_blocking(move || audit.on_witnessed()).await??;
+            readers.is_witnessed = true;
+        }
         if readers.are_warned != is_in_doubt {
             let (audit, kind) =
                 (self.audit.clone(), if is_in_doubt { Event::UNWITNESSED } else { Event::WITNESSED });

@@ -552,6 +552,45 @@ fn copies_from_another_node_do_not_push_out_a_nodes_latest_own_entries() {
     }
 }
 
+/// W3783.
+#[test]
+fn copies_make_no_trail_repeat_an_old_disk() {
+    let dir = tempdir().unwrap();
+    let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
+    store.note_rollback().unwrap();
+    flood(&store);
+    assert_eq!(findings(&[&export(&store)]), []);
+}
+
+/// W3780.
+#[test]
+fn a_new_trail_that_is_found_behind_says_so_unless_a_witness_knew_its_predecessor() {
+    let (old, revoked) = (tempdir().unwrap(), BTreeSet::from(["first".to_owned()]));
+    let owner = |key_id| Owner { key_id, revoked: &revoked };
+    let tip = open(old.path(), Retention::default()).audit().tip(None, owner("first")).unwrap();
+    for (shown, is_old) in [(None, true), (Some(tip), false)] {
+        let dir = tempdir().unwrap();
+        let store = Store::open(dir.path(), &[8; 32], Retention::default()).unwrap().0;
+        store.audit().on_found_behind().unwrap();
+        store.audit().tip(shown, owner("second")).unwrap();
+        store.audit().on_witnessed().unwrap();
+        assert_eq!(gaps(&store, AuditQuery::default()).contains(&GapCause::OldDisk), is_old);
+    }
+}
+
+/// W3782.
+#[test]
+fn a_machine_with_new_keys_and_the_same_trail_is_no_replacement() {
+    let (dir, revoked) = (tempdir().unwrap(), BTreeSet::from(["first".to_owned()]));
+    let (store, owner) =
+        (open(dir.path(), Retention::default()), |key_id| Owner { key_id, revoked: &revoked });
+    let tip = store.audit().tip(None, owner("first")).unwrap();
+    store.audit().key_changer().change_to(&[8; 32]).unwrap();
+    store.audit().tip(Some(tip), owner("second")).unwrap();
+    let mut verifier = Verifier::default();
+    assert_eq!(Vec::from_iter(export(&store).iter().flat_map(|block| verifier.check(block))), []);
+}
+
 /// L3553. So many later entries follow them that they are outside the machine's own share.
 #[test]
 fn starts_stops_and_gaps_outlast_older_entries_that_were_fetched_after_them() {

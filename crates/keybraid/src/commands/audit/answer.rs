@@ -22,8 +22,8 @@ pub struct Answer<Out> {
     pub own_ids: BTreeSet<KeyId>,
     /// `None` if too few trails are searched for a recorder's copy to show that its original is gone.
     pub copies: Option<Copies>,
-    /// How many there were of each cause at each node, and the time of the last.
-    gaps: BTreeMap<(GapCause, String), (usize, u64)>,
+    /// Their times, since a trail can store a gap again.
+    gaps: BTreeMap<(GapCause, String), BTreeSet<u64>>,
     /// The entries printed so far, if one may come from both of a node's machines, or from two exports.
     printed: Option<HashSet<(u64, u8, KeyId)>>,
     /// The same for events, by machine.
@@ -100,8 +100,7 @@ impl<Out: Write> Answer<Out> {
             );
         }
         for Gap { cause, before_ms } in page.gaps {
-            let (count, last_ms) = self.gaps.entry((cause, node.into())).or_default();
-            (*count, *last_ms) = (*count + 1, before_ms.max(*last_ms));
+            self.gaps.entry((cause, node.into())).or_default().insert(before_ms);
         }
         Ok(())
     }
@@ -136,12 +135,12 @@ impl<Out: Write> Answer<Out> {
         self.out.flush()?;
         // Every trail has a beginning, and the latest bounds them all.
         let beginnings = self.gaps.iter().filter(|((cause, _), _)| *cause == GapCause::Beginning);
-        let latest = beginnings.max_by_key(|(_, (_, last_ms))| last_ms).map(|(key, _)| key);
+        let latest = beginnings.max_by_key(|(_, times)| times.last()).map(|(key, _)| key);
         let mut damaged = Vec::new();
-        for (key @ (cause, node), (count, last_ms)) in &self.gaps {
-            let time = time_of(*last_ms);
+        for (key @ (cause, node), times) in &self.gaps {
+            let (count, time) = (times.len(), time_of(times.last().copied().unwrap_or_default()));
             let when =
-                if *count == 1 { format!("at {time}") } else { format!("{count} times, last at {time}") };
+                if count == 1 { format!("at {time}") } else { format!("{count} times, last at {time}") };
             match cause {
                 GapCause::Beginning if Some(key) != latest => {}
                 GapCause::Beginning => eprintln!(

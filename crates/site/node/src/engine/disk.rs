@@ -166,9 +166,7 @@ impl Shared {
                 Ok(Some(Event::Machine(keybraid_core::Event::TrailRead { time_ms, from, entries, next })))
             }
             Job::Note(event) => store.audit().record([event]).map(|()| None),
-            // The ends that its witnesses keep tell a replaced machine from one whose disk was emptied.
-            Job::NoteRollback if store.audit().is_new() => Ok(None),
-            Job::NoteRollback => store.note_rollback().map(|()| None),
+            Job::NoteRollback => store.audit().on_found_behind().map(|()| None),
             Job::NoteStop => store.note_stop().map(|()| None),
         }
     }

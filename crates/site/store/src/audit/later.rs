@@ -31,9 +31,11 @@ impl Rows<'_> {
         for probe in (1..=probes).filter(|_| stride > 0 && !leaving.is_empty()) {
             older_ms = self.holding(start + probe * stride)?.map_or(older_ms, |row| row.max_ms.min(older_ms));
         }
+        // A gap from before the trail's new beginning says no more than that does.
+        let is_own = |entry: &Entry| !entry.is_copy() && !entry.original().as_ref().unwrap_or(entry).is_gap();
         let is_kept = |entry: &Entry| {
             (older_ms.saturating_add(1)..own_ms.end).contains(&entry.unix_ms())
-                || !entry.is_copy() && own_ms.contains(&entry.unix_ms())
+                || is_own(entry) && own_ms.contains(&entry.unix_ms())
         };
         for row in leaving.iter().filter(|row| row.max_ms > older_ms || row.max_ms >= own_ms.start) {
             let entries = self.body(row)?.map_or(Vec::new(), |body| decode(&body));

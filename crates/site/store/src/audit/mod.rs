@@ -34,6 +34,7 @@ pub(crate) use refusals::Refusals;
 pub use search::{AuditPage, AuditQuery, Gap, GapCause};
 pub(crate) use stored::Encoded;
 pub use stored::Stored;
+pub(crate) use tip::Beginning;
 pub use tip::{Owner, Tip};
 pub use verify::{Finding, Verifier};
 

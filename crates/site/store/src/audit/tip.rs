@@ -11,7 +11,6 @@ use uuid::Uuid;
 
 use super::{AuditQuery, AuditReader, Event, GapCause, Hash};
 use crate::StoreError;
-use crate::folder::sync_dir;
 use crate::seal::TAG_BYTES;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,13 +43,23 @@ pub struct Owner<'a> {
     pub revoked: &'a BTreeSet<String>,
 }
 
+/// What is known of why a trail is new. Only the ends that its witnesses keep tell a replaced machine from an emptied disk.
+#[derive(Default)]
+pub(crate) struct Beginning {
+    is_behind: bool,
+    is_witnessed: bool,
+    is_replacement: bool,
+}
+
 impl AuditReader {
     /// Returns the durable end. If the trail has lost an `earlier` one, it first records that.
     pub fn tip(&self, earlier: Option<Tip>, machine: Owner) -> Result<Tip, StoreError> {
         let tip = self.folded_tip(machine);
         // A new storage key does not show that the machine is new. Only an operator can say so.
         let is_predecessors = |it: &Tip| {
-            it.owner != tip.owner && it.key_id.as_ref().is_none_or(|key| machine.revoked.contains(key))
+            it.trail != tip.trail
+                && it.owner != tip.owner
+                && it.key_id.as_ref().is_none_or(|key| machine.revoked.contains(key))
         };
         let Some(earlier) = earlier else { return Ok(tip) };
         if is_predecessors(&earlier) {
@@ -69,13 +78,33 @@ impl AuditReader {
         Ok(self.folded_tip(machine))
     }
 
-    /// Whether this run began the trail.
-    pub fn is_new(&self) -> bool {
-        self.0.is_new
+    /// The node's views show this disk to be old or empty. A new trail records that once it is witnessed, unless its machine
+    /// is a replacement.
+    pub fn on_found_behind(&self) -> Result<(), StoreError> {
+        match self.0.beginning {
+            Some(_) => self.learn(|it| it.is_behind = true),
+            None => self.0.note_rollback(),
+        }
+    }
+
+    /// Most of its witnesses have shown their [tips](Self::tip).
+    pub fn on_witnessed(&self) -> Result<(), StoreError> {
+        self.learn(|it| it.is_witnessed = true)
+    }
+
+    fn learn(&self, news: fn(&mut Beginning)) -> Result<(), StoreError> {
+        let Some(mut known) = self.0.beginning.as_ref().map(|it| it.lock()) else { return Ok(()) };
+        news(&mut known);
+        if known.is_behind && known.is_witnessed && !known.is_replacement {
+            self.0.note_rollback()
+        } else {
+            Ok(())
+        }
     }
 
     /// Once, although each witness tells of the earlier trail.
     fn note_replacement(&self) -> Result<(), StoreError> {
+        self.learn(|it| it.is_replacement = true)?;
         let (mut next, events) = (Some(0), Some(vec![Event::REPLACED.into()]));
         while let Some(from) = next {
             let page = self.query(&AuditQuery { events: events.clone(), from, ..AuditQuery::default() })?;
@@ -148,8 +177,9 @@ impl AuditReader {
         };
         let file = File::options().write(true).create(true).truncate(false).open(&path);
         let file = file.and_then(write).map_err(StoreError::io("write", &path))?;
+        let folder = File::open(&self.0.dir).map_err(StoreError::io("open", &self.0.dir))?;
         self.0.unless_failed(|| {
-            file.sync_data().map_err(StoreError::io("sync", &path)).and_then(|()| sync_dir(&self.0.dir))
+            file.sync_data().and_then(|()| folder.sync_all()).map_err(StoreError::io("sync", &path))
         })
     }
 

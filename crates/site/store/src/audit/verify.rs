@@ -1,6 +1,6 @@
 //! Finds every break in one or more exports of a node's trail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use uuid::Uuid;
@@ -120,6 +120,8 @@ pub struct Verifier {
     blocks: BTreeMap<u64, (u64, Hash)>,
     /// The last entry that says whether a run is witnessed, and whether it denies that.
     last_word: Option<(u64, bool)>,
+    /// When each old disk so far was found, since its entry may be stored again.
+    rollbacks: BTreeSet<u64>,
 }
 
 impl Verifier {
@@ -165,10 +167,13 @@ impl Verifier {
         let lists_doubt = |number| block.entries.get((number - first) as usize + 1).is_some_and(is_start);
         findings.extend((first..block.end()).zip(&block.entries).filter_map(|(number, entry)| match entry {
             Entry::Restarted { .. } => Some(Finding::Restarted { number, lists_doubt: lists_doubt(number) }),
-            Entry::RolledBack { .. } => Some(Finding::RolledBack { number }),
+            Entry::RolledBack { unix_ms } => {
+                self.rollbacks.insert(*unix_ms);
+                Some(Finding::RolledBack { number })
+            }
             Entry::Event(event) if event.kind == Event::REPLACED => Some(Finding::Replaced { number }),
             _ if matches!(entry.original(), Some(Entry::RolledBack { .. })) => {
-                Some(Finding::RolledBack { number })
+                self.rollbacks.insert(entry.unix_ms()).then_some(Finding::RolledBack { number })
             }
             Entry::Key(_) | Entry::Event(_) | Entry::Created { .. } => None,
         }));
