@@ -1,0 +1,21 @@
+# L3785: a link drops its near device's whole store if the far one's key service alone is out for 40 s
+
+**Known issue.** It is the cost of the fix of [S3741](S3741.md), and is in no release.
+
+**Found by** a model testing that fix, on b8b24627.
+
+**Promise broken.** DEV22, and `docs/devices.md`: while the far device is down, a link loses the block that was under way.
+
+**Steps.** A link of 20 kbit/s has 90,000 good keys in its near device. The far one serves its status, answers 503 for every key, and drops none.
+
+| Build | Good keys dropped after 20 s | After 30 s | After 40 s |
+|---|---|---|---|
+| 0.5.0 | 9,216 | 13,312 | 17,408 |
+| bc15efe4 | 2,048 | 2,048 | 2,048 |
+| b8b24627 | 7,693 | 47,703 | All 93,038 |
+
+**Control:** it holds if the status is out too.
+
+**Cause.** Each third failure counts as a lacking key, and each of those flushes eight times as much as the last.
+
+**Test.** `whose_key_service_alone_is_out` in `bugs/cases/s3784_far_device_is_judged_by_its_status.py`.
