@@ -8,7 +8,7 @@ import signal
 from bugs.rig import Faults, bug, deploy, small, stage, wait_for, within
 
 
-@bug("W3781", "open", "Too many open files", seconds=25)
+@bug("W3781", "fixed", seconds=25)
 def as_it_notes_a_trail(control: bool) -> Faults:
     """North has room for west's call and one file. In the control it has room for more."""
     with deploy(small()) as net:

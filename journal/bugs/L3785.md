@@ -1,6 +1,6 @@
 # L3785: a link drops its near device's whole store if the far one's key service alone is out for 40 s
 
-**Known issue.** It is the cost of the fix of [S3741](S3741.md), and is in no release.
+It is the cost of the fix of [S3741](S3741.md), and is in no release.
 
 **Found by** a model testing that fix, on b8b24627.
 
@@ -18,4 +18,10 @@
 
 **Cause.** Each third failure counts as a lacking key, and each of those flushes eight times as much as the last.
 
-**Test.** `whose_key_service_alone_is_out` in `bugs/cases/s3784_far_device_is_judged_by_its_status.py`.
+**Fix.** Each verdict that the far end lacks keys drops eight times as much as the last, so each now takes eight times as many failures. An outage of 60 s cost 7,700 keys in one run.
+
+No rule can lose nothing. An outage and a dropped backlog give the same answers until the backlog has been passed, so whatever passes a backlog in some time loses as much in an outage of that length.
+
+**Cost.** A backlog that is refused with 503 takes a fifth to twice the time that the link took to make it.
+
+**Test.** `a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them` in `crates/site/device/tests/device.rs`. The script, which failed without the fix, holds with it.

@@ -20,6 +20,6 @@ The fix of [L2590](L2590.md) brought it, so it was in no release.
 
 **Fix.** After such an answer the far node asks for the status. If the device serves that, the third and the fifth failure in a row count as a lacking key, which starts or widens a flush, and then each eight times as late. One failure does not, since the device's key service alone may be out.
 
-**Cost.** The link needs three tries where a 4xx needs one. A device that serves its status while it refuses good keys loses some, about five times what the link makes meanwhile. One that has no usable status and answers 503 cannot be told from one that is down, so the manual does not promise it.
+**Cost.** The link needs three tries where a 4xx needs one. A device that serves its status while it refuses good keys loses some ([L3785](L3785.md)), about five times what the link makes meanwhile. One that has no usable status and answers 503 cannot be told from one that is down, so the manual does not promise it.
 
 **Test.** `a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them` in `crates/site/device/tests/device.rs`. The script, which failed without the fix, holds with it.

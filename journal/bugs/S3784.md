@@ -1,6 +1,6 @@
 # S3784: a link stays dry for hours if its far device drops a backlog and stops serving its status
 
-**Known issue.** The device must have served its status earlier in the node's run. The fix of [L3742](L3742.md) brought it, so it is in no release.
+The device must have served its status earlier in the node's run. The fix of [L3742](L3742.md) brought it, so it is in no release.
 
 **Found by** a model testing that fix, on b8b24627.
 
@@ -14,4 +14,8 @@
 
 **Cause.** `Device::has_status` never lapses, so `is_about_the_key` takes every 4xx for an outage, even one that differs from the status's.
 
-**Test.** `that_has_lost_its_keys_and_its_status` in `bugs/cases/s3784_far_device_is_judged_by_its_status.py`.
+**Fix.** A 4xx is an outage only if the status gets the same one. And a device that serves a key while its status fails counts as one with no status again.
+
+**Cost.** A front end that refuses keys and the status with different codes is taken for a device that lacks keys, as in 0.5.0.
+
+**Test.** `a_far_end_that_begins_to_refuse_its_status_alike_lacks_no_key` in `crates/site/device/tests/device.rs`. The script, which failed without the fix, holds with it.

@@ -1,6 +1,6 @@
 # W3781: a node that runs short of open files for a moment stays down, as after a failed sync
 
-**Known issue.** It takes a process, or by reading a host, with room for just two more files when a node that it is a witness of calls. Callers cannot cause that, since the node limits their share. The fix of [W3740](W3740.md) brought it, so it is in no release.
+It takes a process, or by reading a host, with room for just two more files when a node that it is a witness of calls. Callers cannot cause that, since the node limits their share. The fix of [W3740](W3740.md) brought it, so it is in no release.
 
 **Found by** a model testing that fix, on b8b24627.
 
@@ -14,4 +14,8 @@
 
 **Cause.** `hold_tip` now fails the store if `sync_dir` fails, and that reports a folder which it cannot open as a failed sync. By reading, `is_failed_write` takes it for one at a start too.
 
-**Test.** `bugs/cases/w3781_short_of_files_is_a_disk_failure.py`.
+**Fix.** The folder is opened first, and only the syncs themselves fail the store. A failure to open it at a start is no failed sync either.
+
+**Cost.** None.
+
+**Test.** `bugs/cases/w3781_short_of_files_is_a_disk_failure.py`, which failed without the fix.

@@ -1,6 +1,6 @@
 # W3782: a trail records a replacement that nobody made, after its machine's keys have changed
 
-**Known issue.** It takes a witness that is down while the node gets a new storage key and certificate, and the old one is revoked. `verify` still exits with 0. The fix of [W2457](W2457.md) brought it, so it is in no release.
+It takes a witness that is down while the node gets a new storage key and certificate, and the old one is revoked. `verify` still exits with 0. The fix of [W2457](W2457.md) brought it, so it is in no release.
 
 **Found by** a model testing that fix, on b8b24627.
 
@@ -14,4 +14,8 @@
 
 **Cause.** `is_predecessors` in `audit/tip.rs` goes by the storage key and the revoked certificate, although the tip names this very trail. By reading, an old disk is then not checked against that tip either, as before the fix.
 
-**Test.** `after_new_keys` in `bugs/cases/w3780_trail_misjudges_a_new_machine.py`.
+**Fix.** A tip of this same trail is never a predecessor's, and is checked as any other.
+
+**Cost.** None.
+
+**Test.** `a_machine_with_new_keys_and_the_same_trail_is_no_replacement` in `crates/site/store/tests/audit.rs`. The script, which failed without the fix, holds with it.
