@@ -67,7 +67,7 @@ def as_it_starts(control: bool) -> Faults:
             yield "in a pod, the node serves from the disk that failed"
 
 
-@bug("W3683", "open", "goes on to that key", seconds=20, programs=["cc"])
+@bug("W3683", "fixed", seconds=20, programs=["cc"])
 def of_the_next_storage_key() -> Faults:
     with deploy(small()) as net:
         west, fail = net["west"], with_a_fault(net, "storage.key.next")

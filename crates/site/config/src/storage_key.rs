@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use keybraid_store::Store;
+use keybraid_store::{KeyChanger, Store};
 use keybraid_tls::{Wrapper, next_key_path, unwrapped};
 use zeroize::Zeroizing;
 
@@ -95,13 +95,14 @@ impl StorageKeyFile {
     }
 
     /// It may have been written by hand.
-    pub fn sync_next(&self) -> Result<()> {
+    pub fn sync_next(&self, store: &KeyChanger) -> Result<()> {
         for path in [self.next_path(), self.path.with_file_name(".")] {
-            match File::open(&path).and_then(|file| file.sync_all()) {
+            let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+            match file.sync_all() {
                 // So say file systems that cannot be written.
                 Err(cause)
                     if matches!(cause.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::InvalidInput) => {}
-                synced => synced.with_context(|| format!("cannot sync {}", path.display()))?,
+                synced => store.on_synced(&path, synced)?,
             }
         }
         Ok(())

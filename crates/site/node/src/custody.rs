@@ -82,7 +82,7 @@ impl Sealed {
         if last.as_ref().is_none_or(|last| last.secret != next.secret) {
             let (store, key, file) = (self.store.clone(), next.clone(), file.clone());
             // Otherwise a power cut could take the key, and leave what is under it.
-            spawn_blocking(move || file.sync_next().and_then(|()| Ok(store.change_to(&key.secret)?)))
+            spawn_blocking(move || file.sync_next(&store).and_then(|()| Ok(store.change_to(&key.secret)?)))
                 .await??;
             self.gateway.change_storage_key(&next.secret).await?;
             self.files.with_files(Folder::follow_storage_key).await?;

@@ -3,6 +3,7 @@
 //! The database first notes that it needs both keys. Then everything is sealed again, a little at a time, and last
 //! the note is taken away. So after a crash, both keys open the folder, and the change begins again.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::MutexGuard;
@@ -23,6 +24,11 @@ impl AuditReader {
 }
 
 impl KeyChanger {
+    /// A failed sync of the next key's file fails the store, since a second could pass although the kernel has dropped it.
+    pub fn on_synced(&self, path: &Path, outcome: std::io::Result<()>) -> Result<(), StoreError> {
+        self.0.unless_failed(|| outcome.map_err(StoreError::io("sync", path)))
+    }
+
     /// Returns once no other key opens anything in the folder. Until then, a start needs the old key too.
     pub fn change_to(&self, identity: &[u8]) -> Result<(), StoreError> {
         self.0.change_key(identity, || ())
