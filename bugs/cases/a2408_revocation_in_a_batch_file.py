@@ -11,8 +11,23 @@ from bugs.rig import Faults, bug, bundle, ring, scratch, wait_for
 @bug("A2408", "by-timing", "waits for a whole edition", seconds=20)
 def behind_a_whole_edition(control: bool) -> Faults:
     """In the control the revocation is a command of its own."""
+    return revoke("revoke alice\nenrol carol --node a\n", control)
+
+
+@bug("A3685", "fixed", seconds=20)
+def of_only_revocations() -> Faults:
+    return revoke("revoke app7\nrevoke alice\n")
+
+
+@bug("A3685", "fixed", seconds=20)
+def but_not_with_a_mistake() -> Faults:
+    if not list(revoke("revoke alice\nrevoke nobody\n")):
+        yield "a file with a mistake has revoked Alice"
+
+
+def revoke(lines: str, control: bool = False) -> Faults:
     changes = scratch() / "changes.txt"
-    changes.write_text("revoke alice\n")
+    changes.write_text(lines)
     with bundle(ring(a=["alice"], b=["bob"], c=[])) as net, ThreadPoolExecutor() as commands:
         with (net.dir / "applications.jsonl").open("a") as file:
             file.writelines(json.dumps({"name": f"app{number}", "node": "a"}) + "\n" for number in range(10_000))

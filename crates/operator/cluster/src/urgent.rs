@@ -66,9 +66,10 @@ fn lock(layout: &Layout) -> Result<File> {
     Ok(file.lock().map(|()| file)?)
 }
 
-/// Revokes those of the names that are enrolled. `None` if there are none, or if the directory is small and so quick.
+/// Revokes those of the names that are enrolled. `None` if there are none, if it `needs_all` and one is not, or if the
+/// directory is small and so quick.
 /// Under approvals only the nodes keep one operator's revocations, and release 0.4.0 would not let go of the edition.
-pub fn revoke_ahead(layout: &Layout, names: &[String]) -> Result<Option<SavedAhead>> {
+pub fn revoke_ahead(layout: &Layout, names: &[String], needs_all: bool) -> Result<Option<SavedAhead>> {
     let Some(mut lookup) = Lookup::open_even_if_stale(layout) else { return Ok(None) };
     let map = files::parse(&layout.map(), NetworkMap::parse)?;
     let is_possible = map.approvals.is_none() && map.formats.allows(AFTER_0_4);
@@ -90,7 +91,7 @@ pub fn revoke_ahead(layout: &Layout, names: &[String]) -> Result<Option<SavedAhe
         Some((name.clone(), exact.or(alike.get(&normal_name(name)).copied())?))
     };
     let found: BTreeMap<String, &Application> = names.iter().filter_map(find).collect();
-    if found.is_empty() {
+    if found.is_empty() || needs_all && names.iter().any(|name| !found.contains_key(name)) {
         return Ok(None);
     }
 

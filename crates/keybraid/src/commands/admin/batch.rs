@@ -111,6 +111,9 @@ pub async fn run(file: &Path, dir: &Path, manner: Manner) -> Result<bool> {
             {}
             let (began, batch) = (Instant::now(), batch.into_iter().collect::<Result<Vec<_>>>()?);
             let last = batch.last().and_then(|(line, _)| *line);
+            if !is_stream && !manner.offline && made.is_none() && batch.len() < MAX_LINES {
+                waiting.end_file();
+            }
             has_moves |= batch.iter().any(|(_, change)| matches!(change, Change::Move { .. }));
             is_done &= errands
                 .beside(&layout, async |turn| {

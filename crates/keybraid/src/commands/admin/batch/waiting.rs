@@ -19,6 +19,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 struct Asked {
     at: Instant,
     names: Vec<String>,
+    is_revocation: bool,
     /// It revokes its one name, and may go ahead.
     is_urgent: bool,
     has_gone_ahead: bool,
@@ -31,6 +32,8 @@ struct Changes {
     begun: BTreeSet<String>,
     sending: Vec<JoinHandle<()>>,
     has_ended: bool,
+    /// They are a file's, which a mistake undoes whole.
+    are_one: bool,
 }
 
 pub struct Waiting {
@@ -56,9 +59,19 @@ impl Waiting {
     }
 
     pub fn push(&self, change: &mut Change, may_go_ahead: bool) {
-        let is_urgent = may_go_ahead && matches!(change, Change::Revoke { .. });
+        let is_revocation = matches!(change, Change::Revoke { .. });
+        let is_urgent = may_go_ahead && is_revocation;
         let (at, names) = (Instant::now(), change.names().unwrap_or_default());
-        self.changes().asked.push_back(Asked { at, names, is_urgent, has_gone_ahead: false });
+        self.changes().asked.push_back(Asked { at, names, is_revocation, is_urgent, has_gone_ahead: false });
+    }
+
+    /// Those that have been pushed are all of a file. If each is a revocation, they may go ahead together.
+    pub fn end_file(&self) {
+        let changes = &mut *self.changes();
+        changes.are_one = true;
+        if changes.asked.iter().all(|it| it.is_revocation) {
+            changes.asked.iter_mut().for_each(|it| it.is_urgent = true);
+        }
     }
 
     /// The first `count` are about to be made. Returns the names of those that have gone ahead.
@@ -101,7 +114,7 @@ impl Waiting {
         let failed = |cause: &_| tracing::debug!("cannot send a revocation ahead: {cause:#}");
         if !names.is_empty()
             && !changes.has_ended
-            && let Ok(Some(saved)) = revoke_ahead(&self.layout, &names).inspect_err(failed)
+            && let Ok(Some(saved)) = revoke_ahead(&self.layout, &names, changes.are_one).inspect_err(failed)
         {
             due.into_iter().for_each(|asked| asked.has_gone_ahead = saved.names.contains(&asked.names[0]));
             let count = saved.names.len();
@@ -148,7 +161,13 @@ mod tests {
             let now = start + look * LOOK_EVERY;
             let is_due = |asked: &Asked| now >= asked.at + LONGEST_WAIT;
             let names = vec![format!("app{look}")];
-            changes.push_back(Asked { at: now, names, is_urgent: true, has_gone_ahead: false });
+            changes.push_back(Asked {
+                at: now,
+                names,
+                is_revocation: true,
+                is_urgent: true,
+                has_gone_ahead: false,
+            });
             let going = next_to_go_ahead(&mut changes, is_due);
             editions += u32::from(!going.is_empty());
             going.into_iter().for_each(|asked| asked.has_gone_ahead = true);
