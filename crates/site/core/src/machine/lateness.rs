@@ -47,6 +47,8 @@ pub(super) struct Lateness {
     last_episode_ended: Micros,
     rested_until: Micros,
     checks_until: Micros,
+    /// The line has held a message up, so until then it is blamed for delays that are too short to tell.
+    line_suspect_until: Micros,
     margin_until: Micros,
     silence_ended: Micros,
 }
@@ -67,7 +69,9 @@ impl Lateness {
             self.checks_until = now + MEMORY;
         }
         let was_held_up = self.rested_until >= now.saturating_sub(late) + READ_WITHIN;
-        if !was_held_up {
+        if was_held_up {
+            self.line_suspect_until = now + MEMORY;
+        } else if late > READ_WITHIN + CHECK_EVERY || now >= self.line_suspect_until {
             self.note(now, late);
         }
         was_held_up

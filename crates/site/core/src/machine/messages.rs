@@ -98,6 +98,8 @@ pub(crate) struct Lead {
     pub is_rejoining: bool,
     /// The sender's own name for the session, since it may take one offer twice.
     pub nonce: u64,
+    /// The standby's answers have been coming late, so it is to find out whether its own line is quick.
+    pub is_slow: bool,
 }
 
 /// A commit's are encoded from references.
@@ -145,6 +147,8 @@ pub(crate) struct Follow {
     pub homes: Vec<(usize, [Homes; 2])>,
     /// The recorder's latest answer to an [`Order::ToRecorder`], if there is a new one.
     pub recorded: Option<(MachineId, ByteBuf)>,
+    /// Answers [`Lead::is_slow`]: the witnesses answer the standby promptly.
+    pub is_quick: bool,
 }
 
 impl Follow {

@@ -3,3 +3,4 @@
 pub(super) mod lag;
 pub(super) mod pulse;
 pub(super) mod reach;
+pub(super) mod slow_line;
