@@ -34,3 +34,12 @@ Even refusals, nearly all of which never reach the engine, took up to 1 s as the
 
 **The lasting overload** of `drill takeovers --standbys` was [a loop](../decisions/feedback-under-load.md) of lost sessions, and its hung calls were mostly the drill's own lack of a core. The network now recovers, but on a starved host [one run](../measurements/takeovers-after-the-loop.md) still had 54 hung calls and 13 needless takeovers.
 `a_stall_costs_no_roll_call_or_session_while_no_view_names_the_standby` in `crates/lab/sim/tests/scripted/starving.rs` tests the product's part. Two cores are still too few.
+
+**Twelve cores are sometimes too few on a disk.** [One run](../measurements/speed-beside-0.5.0.md) of that drill missed 21,169 rekeys, and looked like a regression. [takeovers_and_disk.py](../measurements/takeovers_and_disk.py) repeated its seed five times for each build, by turns, with `vcpu_wait_s` under 1:
+
+| Missed, of 99,000 | On the disk | In memory, at the same time |
+|---|---|---|
+| 0.5.0 | 2, 3, 2,167, 5,668, 0 | None |
+| `b8b24627`, with [P3800](P3800.md)'s fix | 0, 11,959, 0, 0, 0 | None |
+
+So both builds have it, and five runs cannot rank them. The newer one's spell lasted over 6 s, with 69 hung calls and ten needless takeovers. All the spells began over 20 s into the load, while the disk's syncs took under 15 ms. The cause is not traced. The guess is that the file system's CPU leaves 108 processes too little.
