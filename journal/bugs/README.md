@@ -105,7 +105,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2322](K2322.md): after two moves, a collected key can stay stored at its slave's former home
 - [K2401](K2401.md): a key that was dropped while it was being sent again was later shipped with no bytes
 - [K2403](K2403.md) (**open**): after a lost disk, a key gets the longest lifetime of any key between the same two nodes
-- [K2404](K2404.md) (**open**): a peer's key that comes to both of a gateway's machines at once can be collected under two tokens
+- [K2404](K2404.md): a peer's key that comes to both of a gateway's machines at once can be collected under two tokens
 - [K2406](K2406.md): a key that had been read came again, marked
 - [K2407](K2407.md): a single-path key loses its mark if its pair's terms narrow, its source loses its disk and its destination's goes back
 - [K2409](K2409.md): nine fixes did not hold while 0.4.0 ran beside 0.5.0
@@ -130,12 +130,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3040](K3040.md): the proxy and the tunnel agent use single-path keys, and say nothing of it
 - [K3045](K3045.md): one byte that is not UTF-8 in WireGuard's file stops the agent from barring an unsafe layout
 - [K3063](K3063.md): after one cancelled collection, Python's `close` leaves other keys to be collected again
-- [K3092](K3092.md) (**open**): `storage-key` and `renew` still move a linked key from its device to beside the data
+- [K3092](K3092.md): `storage-key` and `renew` still move a linked key from its device to beside the data
 - [K3094](K3094.md): while a backlog is being erased, another pair's keys are served half a minute past their lifetime
 - [K3097](K3097.md): `replace` silently puts the storage key beside the data, although `node.toml` kept it on another device
 - [K3201](K3201.md): after a site is lost with no recovery, a key that was read there under a token can go to another call
 - [K3220](K3220.md): the last keys of a backlog between sites can be collected past their lifetime
 - [K3510](K3510.md): an heir issued earmarked keys that crossed a link which has just been retired
+- [K3684](K3684.md) (**open**): a finished key within a site can be fetched again after a lost disk, if its keepers had not heard
 
 ## Saved data is lost
 
@@ -347,6 +348,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3550](L3550.md): a revoked slave's `delivered` is not copied again after a lost disk
 - [L3551](L3551.md): audit entries stay on one disk once a dead recorder is retired, or a dead standby removed
 - [L3553](L3553.md): `finalise` turns a full audit trail over many times, which erases its starts and gaps
+- [L3700](L3700.md): a standby that was away for longer than a full trail lasts misses its entries, and the site counts as covered
+- [L3720](L3720.md): audit entries stay on one disk once their recorder's standby is removed
+- [L3721](L3721.md): a `delivered` at a recovery node is not copied again after a lost disk
+- [L3723](L3723.md): while a node's standby is down, its recorder does not fetch audit entries again
+- [L3725](L3725.md): a moved slave that goes on collecting keeps his bare keys from being wrapped
+- [L3742](L3742.md): a link drops its near device's whole store while the far one answers 404 to everything
+- [L3785](L3785.md): a link drops its near device's whole store if the far one's key service alone is out for 40 s
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -458,14 +466,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A1960](A1960.md): a machine whose key's token is away heard of no revocation, and served revoked applications over open connections
 - [A2200](A2200.md): a revoked application gets a key as a cut heals
 - [A2402](A2402.md): a revoked caller got a key as a cut healed, once, in CI
-- [A2408](A2408.md) (**open**): a revocation in a batch file, or under approvals, waits behind a large change
+- [A2408](A2408.md) (**open**): a revocation among other changes in a batch file, or under approvals, waits behind a large change
 - [A2442](A2442.md) (**open**): a node that is cut off goes on serving a revoked caller
 - [A2449](A2449.md): a slave abroad can collect a key again after its master's revocation
 - [A2592](A2592.md): after a revocation, a pair's latest key stays good abroad while other pairs' long-collected keys are voided
 - [A2873](A2873.md): the Java client takes keys from servers whose certificates the Rust client refuses
 - [A3047](A3047.md): `revoke` waits in silence while `approve` asks its question, or `export` is in a pager
-- [A3095](A3095.md) (**open**): `revoke` still waits while `apply --dry-run` is in a pager
-- [A3482](A3482.md) (**open**): the Java client judges some rare certificates differently from the Rust one
+- [A3095](A3095.md): `revoke` still waits while `apply --dry-run` is in a pager
+- [A3482](A3482.md): the Java client judges some rare certificates differently from the Rust one
+- [A3685](A3685.md): a file of revocations waits behind a large change
 
 ## Wrong answers
 
@@ -698,12 +707,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2310](W2310.md): a collected key can be recorded as `expired` if its slave's node then loses its disk
 - [W2320](W2320.md): the search sent a moved slave's call to a copy whose daemon would not admit it
 - [W2321](W2321.md): after `move --stopped`, a retry gets new keys if the home's recorder has lost its disk
-- [W2400](W2400.md) (**open**): a retry gets new keys after several disks are lost at once
-- [W2412](W2412.md) (**open**): a proxy that is killed just as it connects gives its program an orderly close
+- [W2400](W2400.md): a retry gets new keys after several disks are lost at once
+- [W2412](W2412.md): a proxy that is killed just as it connects gives its program an orderly close
 - [W2413](W2413.md) (**open**): `doctor` can call a site fit whose rare stalls make rekeys late
-- [W2446](W2446.md) (**open**): another node's copies can push a node's own entries out of its audit trail
+- [W2446](W2446.md): another node's copies can push a node's own entries out of its audit trail
 - [W2448](W2448.md): calls that overlap on two connections may be answered out of order
-- [W2457](W2457.md) (**open**): a lone machine that was replaced as the manual says fails `audit verify`
+- [W2457](W2457.md): a lone machine that was replaced as the manual says fails `audit verify`
 - [W2500](W2500.md): a master that moves away and back within 3 s of a refused call gets a lower ID
 - [W2501](W2501.md): after one old or lost disk, a retry gets a second key although the recorder has its token
 - [W2571](W2571.md): a plain restart of the called proxy raises `bad_records_total`, the alarm for tampering
@@ -742,9 +751,19 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3221](W3221.md): a machine can answer a call after it has been taken over from, if the call came before
 - [W3300](W3300.md) (**limit**): a machine that has been taken over from can still answer a call that was made before that
 - [W3301](W3301.md): a retry got an ID below the heir's, from the disk of a machine that had been taken over from
-- [W3483](W3483.md) (**open**): `tunnel --check` passes a value that strongSwan refuses
+- [W3483](W3483.md): `tunnel --check` passes a value that strongSwan refuses
 - [W3530](W3530.md): with slow disks, a token's reply left before its deed if only the standby was cut off from the recorder
-- [W3552](W3552.md) (**open**): a collected key is still recorded as `expired` after a short rollback, if the recorder has restarted
+- [W3552](W3552.md): a collected key is still recorded as `expired` after a short rollback, if the recorder has restarted
+- [W3681](W3681.md) (**open**): a witness that lies can make a trail record an old disk or a replacement
+- [W3682](W3682.md) (**limit**): a retry gets new keys if its node and all of its witnesses go back to disks from before the recorder was named
+- [W3683](W3683.md): a node goes on after a failed sync of its next storage key
+- [W3722](W3722.md): after a lost disk, a finished key within a site comes back, and is recorded as `expired`
+- [W3724](W3724.md): a collected key is recorded as `expired` if its slave has moved away and back
+- [W3740](W3740.md): a node whose sync fails as it starts is restarted on the same disk
+- [W3780](W3780.md): an emptied disk passes `audit verify` if its witnesses have each lost a disk before
+- [W3781](W3781.md): a node that runs short of open files for a moment stays down, as after a failed sync
+- [W3782](W3782.md): a trail records a replacement that nobody made, after its machine's keys have changed
+- [W3783](W3783.md): a collector's exports report one old disk or crash anew, each time that a recorder's trail turns over
 
 ## Replies that are lost
 
@@ -955,8 +974,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2300](S2300.md): a stream of changes can hold up `admin` for minutes in a large network
 - [S2415](S2415.md): when thousands of callers reconnect together, calls hang at the door
 - [S2416](S2416.md) (**open**): a large network on stalling hosts misses rekeys, and changes roles needlessly
-- [S2417](S2417.md) (**open**): one short stall of the standby, and then a kill, stops the site
-- [S2418](S2418.md) (**open**): a cut that reaches the partner first stops the site, even before the machine dies
+- [S2417](S2417.md): one short stall of the standby, and then a kill, stops the site
+- [S2418](S2418.md): a cut that reaches the partner first stops the site, even before the machine dies
 - [S2420](S2420.md) (**open**): far past capacity, a site with a standby answers late or not at all
 - [S2421](S2421.md) (**open**): a node's locked memory grows without end, unless it has the package's setting for its allocator
 - [S2422](S2422.md): a site gave no key for 3.4 s although every witness had answered
@@ -1010,6 +1029,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3221](S3221.md): a new home that loses its disk doubts tokens that its own recorder has
 - [S3480](S3480.md) (**open**): after `move --stopped`, new tokens wait an hour if the site's recorder has only restarted
 - [S3593](S3593.md) (**open**): after every node is restored, a shielded pair that asks for batches can get only `shortage` for over 30 s
+- [S3620](S3620.md) (**open**): a site that needs new keys while its standby is stalled cannot lose its other machine
+- [S3621](S3621.md) (**open**): at a gateway and its neighbours, a short stall of the standby and then a kill stops the site
+- [S3701](S3701.md) (**open**): after a lost disk, a site serves nobody until its recorder has sent the deeds of every waiting key
+- [S3705](S3705.md) (**open**): a lost site's backlog holds up every call with a token at its recovery node
+- [S3741](S3741.md): a link stays dry for hours if its far device drops a backlog and answers 503 or an empty batch
+- [S3743](S3743.md) (**open**): one unanswered call starves a link for good, if its far device takes 2.5 s over each
+- [S3744](S3744.md) (**open**): a far device that limits its rate of requests starves its link once there is a backlog
+- [S3784](S3784.md): a link stays dry for hours if its far device drops a backlog and stops serving its status
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1162,7 +1189,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2791](P2791.md) (**open**): refusals go on for up to 40 s after a rush, on steady links with 12% to spare
 - [P2792](P2792.md) (**open**): a bulk pair is refused while a longer path has key that nobody wants
 - [P2793](P2793.md) (**open**): in a shortage, a modest pair with large keys loses a third or more of them
-- [P2794](P2794.md) (**open**): altering frames on two links by turns stops a site, although one is always clean
+- [P2794](P2794.md): altering frames on two links by turns stops a site, although one is always clean
 - [P2795](P2795.md) (**open**): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
 - [P2796](P2796.md) (**open**): bulk is refused at 90% of the bound, although every link holds two minutes of key
 - [P2797](P2797.md) (**open**): on an overloaded grid, some flows of bulk get far less than their fair share
@@ -1186,6 +1213,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3590](P3590.md) (**open**): on slow disks, a rekey can be missed just after both of its sites hand over
 - [P3591](P3591.md) (**open**): a node that is catching up over a lossy line can refuse a few milliseconds late
 - [P3592](P3592.md) (**open**): after many faults, a machine of a site with a standby can answer a few milliseconds late
+- [P3600](P3600.md): callers that dial for each call hang at a door that has fewer than 400 waiting
+- [P3602](P3602.md): an overload that has asked for pauses returns again and again
+- [P3680](P3680.md) (**open**): the Java client refuses some rare certificates that the Rust one takes
+- [P3702](P3702.md): if pairs rekey at the same instant, refusals go on for 17 s after an overload
+- [P3726](P3726.md) (**open**): an heir issues keys for 3 s for a far node that has long been down
+- [P3800](P3800.md): a machine that is slow to reach, but never silent, makes its site miss rekeys
 
 ## Checks that judge wrongly
 
