@@ -13,9 +13,8 @@ from itertools import accumulate
 from pathlib import Path
 
 from .prepare import Plan, keybraid
+from .roles import FAR_KM
 
-# A round trip of 3 ms, from which the checker calls a pair far.
-FAR_KM = 300
 # A sleep, sync or echo that took this long shows that a machine or its network stalled.
 STALL_MS = 60
 
