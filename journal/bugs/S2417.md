@@ -21,7 +21,7 @@ Three things had relied on the session's end:
 - Keys that the standby was handing to slaves must be free for their retries at once. `Fence::on_partner_silent` sees to that.
 - A gateway's register waits for a partner for as long as that has a session. So a gateway and its neighbours still end theirs after 48 ms.
 
-And the view without the standby names it as [heir](../decisions/stalls-and-silence.md#the-heir), so it can take over from a machine that died meanwhile. [S3620](S3620.md) and [S3621](S3621.md) are what is left.
+And the view without the standby names it as [heir](../decisions/stalls-and-silence.md#the-heir), so it can take over from a machine that died meanwhile. [S3620](S3620.md) and [S3621](S3621.md) are what is left. The first has the figures on real processes.
 
 **Cost.** Up to a second of commits queue for a standby that has stalled. One that dies in silence and is back within that second waits for the rest of it.
 For that second each reply takes one more round trip to the recorder, no keys are bound ahead, and a machine that loses its recorder and its quorum serves nobody. A call that needs a new key waits for one more view, and 40 ms more if the heir is at its destination. Views have a new form, which is used once an upgrade is finalised.

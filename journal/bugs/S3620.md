@@ -4,7 +4,9 @@
 
 **Found by** a model fixing [S2418](S2418.md), of which it is the remainder.
 
-**Promise.** DSK27. **Takes** one fault on a host that stalls, and a new pair, a burst or a scarce link. A stock keeps 1.5 s of its demand ready.
+**Promise.** DSK27. **Takes** one fault on a host that stalls, and a new pair, a burst or a scarce link. A stock keeps 1.5 s of its demand ready, but only once its links hold 5 s of key.
+
+**How often.** The scripts of S2417 and S2418 stall a network that is under 5 s old, and so still showed it in 6 of 21 runs. With 6 s more before the stall they held in 12 of 12.
 
 **Cause.** The new key's bytes are on the active machine alone, so that gives up its heir before it issues the key. It does so too at a pair's destination, at a keeper that is sent a deposit, and for any bind from a source over 25 ms away.
 

@@ -10,14 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use keybraid_core::{AuditEntry, MachineId, Role};
+use keybraid_core::{AuditEntry, Company, MachineId, Role};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::{Event, Tip};
 use keybraid_tls::Identity;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{self, sleep, sleep_until};
 
 use crate::current::Current;
 use crate::engine::EngineHandle;
@@ -36,9 +36,10 @@ const TIP_EVERY: Duration = Duration::from_secs(2);
 const NOTE_EVERY: Duration = Duration::from_secs(10);
 /// Entries are dated by whichever machine was active, and the two clocks may differ by this much.
 const CLOCK_SLACK_MS: u64 = 60_000;
-/// Lets an entry that is on its way in a commit arrive, so that it is not added twice. It also leaves
-/// the disk to commits between pages.
+/// Lets an entry that is on its way in a commit arrive, so that it is not added twice.
 const SETTLE: Duration = Duration::from_millis(300);
+/// After a page it rests for so many times as long as that took, up to [`SETTLE`]. That leaves both machines to their calls.
+const REST_FOR_PAGE: u32 = 3;
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 /// A comparison reads over a minute of the trail. Roles that keep changing show a lack of CPU or a bad line, which that
 /// would add to. So each change within the second of these doubles the wait for it, from the first.
@@ -157,17 +158,24 @@ impl Refill {
         }
     }
 
-    /// Any change of role may have cost entries.
     async fn follow(self, mut role: watch::Receiver<Role>) {
-        let mut rest = Duration::ZERO;
-        while role.wait_for(|role| matches!(role, Role::Active | Role::Standby)).await.is_ok() {
+        let (mut rest, mut company) = (Duration::ZERO, self.engine.company.subscribe());
+        while company.wait_for(Option::is_some).await.is_ok() {
             let began = Instant::now();
-            tokio::select! {
+            // The engine tells of a role before its company, so that is never an older spell's.
+            let compare = async {
+                role.wait_for(|role| matches!(role, Role::Active | Role::Standby)).await.ok()?;
+                sleep(rest).await;
+                self.keep_whole().await;
+                Some(())
+            };
+            let is_running = tokio::select! {
                 biased;
-                changed = role.changed() => if changed.is_err() {
-                    return;
-                },
-                () = async { sleep(rest).await; self.keep_whole().await } => {}
+                () = until_parted(&mut company) => true,
+                done = compare => done.is_some(),
+            };
+            if !is_running {
+                return;
             }
             rest =
                 if began.elapsed() < REST[1] { (2 * rest).clamp(REST[0], REST[1]) } else { Duration::ZERO };
@@ -257,7 +265,7 @@ impl Refill {
         let (audit, megabytes) = (self.audit.clone(), config.settings.audit.megabytes);
         let kept_ms = spawn_blocking(move || audit.full_since_ms(megabytes)).await??.unwrap_or(0);
         let (began_ms, since_ms) = (unix_ms(), since_ms.max(kept_ms));
-        let (mut end, mut added) = (u64::MAX, 0);
+        let (mut end, mut added, mut end_settles_at) = (u64::MAX, 0, None);
         // Entries that are added after the first page come with their commits. But the partner may store earlier ones again,
         // so the last pass looks for those from there on.
         let passes = [
@@ -268,16 +276,25 @@ impl Refill {
         for (time_ms, first) in passes {
             let mut next = first.or(Some(end));
             while let Some(from) = next {
+                let asked_at = Instant::now();
                 let ((keys, after, end_now), audit) =
                     (ask(&mut stream, (time_ms.clone(), from)).await?, self.audit.clone());
+                let (fetched_in, settles_at) = (asked_at.elapsed(), time::Instant::now() + SETTLE);
+                // All that the partner's trail had at the first page has settled together.
+                let end_settles_at = *end_settles_at.get_or_insert(settles_at);
+                end = end.min(end_now);
                 if !keys.is_empty() {
                     let now_ms = unix_ms();
                     let age = |key: &AuditEntry| Duration::from_millis(now_ms.saturating_sub(key.unix_ms));
                     self.refused.note_trail(Instant::now(), &keys, age);
-                    sleep(SETTLE).await;
+                    let is_before_end = after.is_some_and(|after| after <= end);
+                    sleep_until(if is_before_end { end_settles_at } else { settles_at }).await;
+                    let merged_from = Instant::now();
                     added += spawn_blocking(move || audit.merge(keys)).await??;
+                    if is_before_end {
+                        sleep(SETTLE.min(REST_FOR_PAGE * (fetched_in + merged_from.elapsed()))).await;
+                    }
                 }
-                end = end.min(end_now);
                 next = after.filter(|after| first.is_none() || *after < end);
             }
         }
@@ -294,6 +311,20 @@ impl Refill {
     }
 }
 
+/// Waits until either machine may have missed entries: this one has left its role, or its session has ended.
+/// A standby that only stalls keeps its session, and gets every commit.
+async fn until_parted(company: &mut watch::Receiver<Option<(Company, Instant)>>) {
+    let spell = |it: Option<Company>| it.map(|it| (it.term, it.absences));
+    let mut last = company.borrow_and_update().map(|(it, _)| it);
+    let has_parted = |now: &Option<(Company, Instant)>| {
+        let now = now.map(|(it, _)| it);
+        let before = std::mem::replace(&mut last, now);
+        let partner = before.and_then(|it| it.partner);
+        spell(before) != spell(now) || partner.is_some() && partner != now.and_then(|it| it.partner)
+    };
+    company.wait_for(has_parted).await.map(drop).expect("the refill holds a sender")
+}
+
 async fn ask(stream: &mut Stream, ask: Ask) -> Result<Page> {
     send(stream, &ask).await?;
     within(PAGE_LIMIT, receive(stream, MAX_PAGE_BYTES)).await
@@ -301,4 +332,29 @@ async fn ask(stream: &mut Stream, ask: Ask) -> Result<Page> {
 
 fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S3003.
+    #[tokio::test(start_paused = true)]
+    async fn trails_are_compared_again_only_if_the_machines_have_parted() {
+        let covered = Company { run: 1, partner: Some(2), term: 3, is_alone: false, absences: 0 };
+        let alone = Company { partner: None, is_alone: true, ..covered };
+        for (before, after, has_parted) in [
+            (Some(covered), Some(covered), false),
+            (Some(alone), Some(covered), false),
+            (Some(covered), Some(alone), true),
+            (Some(covered), Some(Company { absences: 1, ..covered }), true),
+            (Some(covered), None, true),
+        ] {
+            let dated = |company: Option<Company>| company.map(|it| (it, Instant::now()));
+            let (sender, mut company) = watch::channel(dated(before));
+            let parted = tokio::time::timeout(RETRY_EVERY, until_parted(&mut company));
+            let (parted, _) = tokio::join!(biased; parted, async { sender.send_replace(dated(after)) });
+            assert_eq!(parted.is_ok(), has_parted, "from {before:?} to {after:?}");
+        }
+    }
 }
