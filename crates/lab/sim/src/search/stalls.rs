@@ -1,6 +1,8 @@
 //! The seeds from [`STALL_SEEDS`] on, in which a machine fails while a standby is stalled, or just after that.
 
-use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND};
+use std::sync::LazyLock;
+
+use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND, Tuning};
 use rand::Rng;
 
 use super::draw::{Habits, MIXED_SEEDS, Trial, pick};
@@ -13,6 +15,15 @@ pub const STALL_SEEDS: u64 = 13 << 40;
 
 /// A standby that has been given up is a member again this long after its stall.
 const REJOINS_WITHIN: Micros = 100 * MILLISECOND;
+
+/// A call that needs a new key costs a site its heir. With these, even a young network has keys ready throughout a stall.
+static STOCKED: LazyLock<Tuning> = LazyLock::new(|| {
+    let mut tuning = Tuning::USUAL;
+    for (name, value) in [("headroom_s", 0.0), ("low_stock_s", 6.0)] {
+        tuning.set(name, value).expect("it is in range");
+    }
+    tuning
+});
 
 pub(super) fn has(seed: u64) -> bool {
     seed >> 40 == STALL_SEEDS >> 40
@@ -89,9 +100,8 @@ impl Story {
             true => at + self.rng.random_range(0..lasts),
             false => at + lasts + self.rng.random_range(0..after),
         };
-        // A call that needs a new key costs a site its heir, and a network this young ships few ahead.
         if fails_at < at + lasts + REJOINS_WITHIN {
-            self.trial.pairs.iter_mut().rev().take(2).for_each(|pair| pair.starts_at = fails_at + SECOND / 2);
+            self.trial.limits.tuning = &STOCKED;
         }
         let (stall, failure) = (self.stall(site), self.failure(site));
         let which = pick(&mut self.rng, &[Which::Active, Which::Active, Which::Active, Which::Standby]);

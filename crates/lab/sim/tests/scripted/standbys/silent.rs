@@ -77,6 +77,19 @@ fn an_heir_does_not_depose_a_machine_that_is_well_and_is_given_up_after_a_second
 }
 
 #[test]
+fn a_machine_whose_disk_has_hung_does_not_give_up_its_heir_for_the_calls_that_wait() {
+    let (mut net, pair) = covered();
+    let (active, cut) = (net.world().resolve(A, Which::Active), net.begin(Fault::Cut(A, Cut::Partner)));
+    net.rekey_for(300 * MS, &pair);
+    net.begin(Fault::HungDisk(A).at(Which::Side(active.side)));
+    net.begin_asking(&pair);
+    net.wait(100 * MS);
+    net.end(cut);
+    net.wait(SECOND);
+    assert_eq!(machine(&mut net, active.partner()).role, Role::Active);
+}
+
+#[test]
 fn a_call_that_needs_new_keys_does_not_wait_for_an_heir_at_either_end() {
     for node in [A, B] {
         let (mut net, pair) = covered();

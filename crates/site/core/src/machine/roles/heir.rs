@@ -12,8 +12,7 @@
 use std::collections::VecDeque;
 
 use super::term::Term;
-use crate::machine::parts::Parts;
-use crate::machine::replication::disk::DISK_LAG;
+use crate::machine::parts::{LATELY, Parts};
 use crate::machine::replication::standby::{FIRST_MARK, Mark, Standby};
 use crate::planted::{self, Bug};
 use crate::view::register::{Member, View};
@@ -74,12 +73,14 @@ impl Heir {
 
     /// For a next view that has no standby, and this recorder. A machine that is deaf, stopping or without a working disk
     /// would stop its site if it were the only one left.
-    pub fn plan(&self, parts: &Parts, recorder: Option<Member>, hears_witnesses: bool) -> Option<Member> {
-        let (view, recorder) = (parts.election.view(), recorder?);
-        let is_unfit =
-            !hears_witnesses || parts.port.is_stopping || parts.disk.has_taken(&parts.port, DISK_LAG);
-        let heir = self.wanted.map(|(it, _)| it).or(view.heir.filter(|_| is_unfit))?;
-        let is_near = parts.election.round_trip(recorder.machine) <= FARTHEST_RECORDER;
+    pub fn plan(&self, parts: &mut Parts, recorder: Option<Member>, hears_witnesses: bool) -> Option<Member> {
+        let Parts { port, election, disk, .. } = parts;
+        let (view, recorder) = (election.view(), recorder?);
+        let mut is_fit = || {
+            hears_witnesses && !port.is_stopping && disk.has_worked_since(port.time().saturating_sub(LATELY))
+        };
+        let heir = self.wanted.map(|(it, _)| it).or_else(|| view.heir.filter(|_| !is_fit()))?;
+        let is_near = election.round_trip(recorder.machine) <= FARTHEST_RECORDER;
         let is_kept = view.heir == Some(heir) && view.recorders.member == Some(recorder);
         (is_kept || view.standbys.contains(&heir) && is_near).then_some(heir)
     }
