@@ -79,6 +79,39 @@ fn nor_is_it_after_a_short_rollback_if_the_recorder_has_restarted() {
     assert_eq!(endings(&mut net), [AuditEvent::Unknown, AuditEvent::Expired], "a later key is in doubt");
 }
 
+/// W3722 and W3786. Its pads come back before or after its deposits, by when its keepers do.
+#[test]
+fn nor_is_a_key_within_a_site_that_comes_back_from_its_keepers() {
+    let pair = Pair::new(0, A, A);
+    let endings_after = |pause: Micros| {
+        let mut net = Net::warm();
+        net.rekey_for(8 * SECOND, &pair);
+        endings(&mut net);
+        let [keys, later] = [(); 2].map(|()| net.ask(&pair).unwrap());
+        net.wait(3 * SECOND);
+        let keepers = net.pads_of(&keys).into_iter().map(|(stock, _)| stock.destination);
+        let down = Vec::from_iter(keepers.map(|keeper| net.kill(keeper, DiskFate::Kept)));
+        net.collect_within(SECOND, &pair, &keys);
+        net.wait(2 * SECOND);
+        net.collect_within(SECOND, &pair, &later);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(pause);
+        down.into_iter().for_each(|outage| net.end(outage));
+        net.wait(15 * SECOND);
+        assert!(net.disk_holds(A, keys.keys[0].1.expose()), "the test stages nothing");
+        let counts = [(pair.request.master.clone(), 1)].into_iter().collect();
+        let revocations = Arc::new(Revocations { counts, ..Default::default() });
+        net.world().reconfigure(A, |config| config.revocations = revocations.clone());
+        net.wait(5 * SECOND);
+        endings(&mut net)
+    };
+    let all = [0, 1, 3, 7, 13, 29, 53].map(|tenths| endings_after(tenths * SECOND / 10));
+    assert!(
+        all.iter().all(|it| it.contains(&AuditEvent::Unknown) && !it.contains(&AuditEvent::Expired)),
+        "{all:?}"
+    );
+}
+
 #[test]
 fn nor_is_it_once_its_source_has_lost_a_disk_too() {
     let (mut net, _) = collect_and_lose_the_disk(&Pair::a_to_b(), None);

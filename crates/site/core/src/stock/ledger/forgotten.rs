@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::{Account, Accounts};
+use super::{Account, Accounts, Ledger};
 use crate::env::Env;
 use crate::wire::{LedgerMessage, Place, StockId};
 use crate::{KeyId, NodeId};
@@ -38,6 +38,13 @@ impl Account {
     }
 }
 
+impl Ledger {
+    /// Whether it has the key's deed, or the key as an issued one.
+    pub(super) fn knows(&self, place @ (stock, untagged): Place) -> bool {
+        self.parked.has(place) || self.get(stock, untagged).is_some_and(|held| held.stored.issued.is_some())
+    }
+}
+
 impl Accounts {
     /// The node that has been `heard` to know of no delivery of this key, unless it may have forgotten one.
     pub(super) fn unless_forgotten(&self, heard: NodeId, stock: StockId, untagged: KeyId) -> Option<NodeId> {
@@ -55,8 +62,8 @@ impl Accounts {
         }
     }
 
-    /// A keeper's deposit does not say whether a key within this site was delivered. The key is not in the account yet, so
-    /// the last range grows to cover it.
+    /// A keeper's deposit does not say whether a key within this site was delivered. The key may not be in the account
+    /// yet, so the last range grows to cover it.
     pub(super) fn on_reclaimed(&mut self, env: &mut Env, (stock, untagged): Place) {
         if stock.destination == env.me() {
             let (terms, serial) = (&mut self.account(stock).terms, untagged.serial());

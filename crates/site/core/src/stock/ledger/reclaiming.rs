@@ -274,14 +274,14 @@ impl Ledger {
         let (mut next, mut added) =
             (Question { nonce: nonce + 1, from: rest, since: env.now, took, ..*question }, 0);
         for deposit in deposits {
-            let was_parked = self.parked.has(deposit.of);
+            let (was_parked, was_known) = (self.parked.has(deposit.of), self.knows(deposit.of));
             let deed = self.reclaiming.complete(env, node, &deposit);
             let may_be_half = deed.map(|deed| self.reclaim(env, deposit.of, deed)).is_none();
-            let is_restored = !was_parked && self.parked.has(deposit.of);
-            if is_restored {
+            // A key whose pads are back already is never parked.
+            if !was_known && self.knows(deposit.of) {
                 self.accounts.on_reclaimed(env, deposit.of);
             }
-            if may_be_half || is_restored {
+            if may_be_half || !was_parked && self.parked.has(deposit.of) {
                 added += size_of::<Deed>() + deposit.deed.len();
             }
         }
