@@ -24,4 +24,4 @@ Only a machine that starts fetches entries again. If the one with the second cop
 
 A machine that was already gone at `finalise` is not made up for.
 
-**Tests.** Those marked L3551 in `crates/keybraid/tests/processes/audit/lost_disks.rs`. They replace the scripts.
+**Tests.** Those marked L3551 in `crates/keybraid/tests/processes/audit/lost_disks.rs`. They replace the scripts. The two for these last fixes were not run without them.

@@ -29,4 +29,4 @@ That bound alone would not do for plain use. A witness with room would take the 
 
 **Starts, stops and gaps.** After a lost disk, a retired witness or a removed standby, fetched entries are still out of order, and later ones are stored again when the size limit reaches them. That left out their starts, stops and gaps, which say something of the entries beside them. Each now goes as a `stored-again` event (`audit/again.rs`), which a query turns back into what it was, and `verify` still fails for an old disk. Release 0.5.0 shows it as an event of that kind.
 
-**Tests.** `bugs/cases/l3553_copying_again_turns_a_full_trail_over.py`, and `starts_stops_and_gaps_outlast_older_entries_that_were_fetched_after_them` in `crates/site/store/tests/audit.rs`.
+**Tests.** `bugs/cases/l3553_copying_again_turns_a_full_trail_over.py`, and `starts_stops_and_gaps_outlast_older_entries_that_were_fetched_after_them` in `crates/site/store/tests/audit.rs`. The second was not run without its fix.

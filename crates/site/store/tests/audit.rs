@@ -524,9 +524,9 @@ fn no_writer_can_make_an_orderly_stop_look_like_a_crash() {
     assert!(late.iter().all(Option::is_some), "a writer was told that its entry is durable");
 }
 
-/// Twice what a trail of 1 MB holds.
-fn flood(store: &Store) {
-    for round in 0..60 {
+/// A trail of 1 MB holds about 30 rounds.
+fn flood(store: &Store, rounds: std::ops::Range<u64>) {
+    for round in rounds {
         let copy = |index| AuditEntry { event: AuditEvent::IssuedCopy, unix_ms: now_ms(), ..entry(index, 0) };
         let audit = (round * 2500..(round + 1) * 2500).map(copy).collect();
         store.commit(&Batch { writes: vec![], audit }).unwrap();
@@ -541,15 +541,32 @@ fn copies_from_another_node_do_not_push_out_a_nodes_latest_own_entries() {
         let (dir, start_ms) = (tempdir().unwrap(), now_ms() - (1 << 20));
         let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
         record(&store, 0..count, start_ms);
-        flood(&store);
+        flood(&store, 0..60);
         let (mut own, copies): (Vec<_>, Vec<_>) =
             search(&store, AuditQuery::default()).into_iter().partition(|it| it.event == AuditEvent::Issued);
         own.sort_by_key(|it| it.unix_ms);
         let latest = Vec::from_iter((count.saturating_sub(5000)..count).map(|index| entry(index, start_ms)));
         assert!(own.ends_with(&latest), "{} of its {count} own entries are left", own.len());
+        assert!(own.is_sorted_by(|a, b| a.unix_ms + 1 == b.unix_ms), "its own entries have a hole");
         assert!(copies.len() > 50_000, "only {} copies are left", copies.len());
         assert!(fs::metadata(dir.path().join("store.db")).unwrap().len() < 1_300_000);
     }
+}
+
+/// The first of them are stored again behind the second, and the third then take the whole share.
+#[test]
+fn own_entries_beyond_their_share_would_leave_oldest_first() {
+    let (dir, start_ms) = (tempdir().unwrap(), now_ms() - (1 << 20));
+    let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
+    for (own, rounds) in [(0..1000, 0..16), (1000..2000, 16..36), (2000..22_000, 36..44)] {
+        record(&store, own, start_ms);
+        flood(&store, rounds);
+    }
+    let has = |index| search(&store, AuditQuery::default()).contains(&entry(index, start_ms));
+    let kept = [has(0), has(1500)];
+    keybraid_bugs::open_bug("W3787", "has gone first", || {
+        assert!(kept != [true, false], "a later entry has gone first")
+    });
 }
 
 /// W3783.
@@ -558,7 +575,7 @@ fn copies_make_no_trail_repeat_an_old_disk() {
     let dir = tempdir().unwrap();
     let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
     store.note_rollback().unwrap();
-    flood(&store);
+    flood(&store, 0..60);
     assert_eq!(findings(&[&export(&store)]), []);
 }
 

@@ -39,7 +39,8 @@ impl OwnShare {
             room < 0.0
         });
         let since_ms = first_without_room.map_or(0, |(unix_ms, _)| unix_ms.saturating_add(1));
-        Ok(Self { since_ms, due: head.bytes + limit_bytes / SAMPLINGS })
+        // It never goes back, or earlier entries would outlast later ones.
+        Ok(Self { since_ms: since_ms.max(self.since_ms), due: head.bytes + limit_bytes / SAMPLINGS })
     }
 }
 
