@@ -16,6 +16,6 @@
 
 **Fix.** A key that comes back to its source gets no time for being issued later, since a source issues only the keys that it has ready. One that an old disk has with no owner loses that time once its deed is believed.
 
-**Elsewhere.** An old disk whose recorder is lost too cannot tell which of its ready keys were issued, or when. That is [K2531](K2531.md)'s kind: a key's age is stored nowhere.
+**Elsewhere.** An old disk whose recorder is lost too could not tell which of its ready keys were issued, or when. Since [K2441](K2441.md) it asks the other end.
 
-**Test.** `a_lost_disk_at_the_masters_node_only_starts_a_keys_time_again`, in `crates/lab/sim/tests/scripted/delivery/lifetimes.rs`.
+**Test.** `a_lost_disk_at_the_masters_node_adds_no_ten_minutes_to_a_keys_life`, in `crates/lab/sim/tests/scripted/delivery/lifetimes.rs`.

@@ -1,6 +1,4 @@
-# K2531: a restart undoes a lower `key_lifetime_s` for keys that were issued under it
-
-**Known issue.** No fix has landed.
+# K2531: a restart undid a lower `key_lifetime_s` for keys that were issued under it
 
 **Found by** a model checking a record of clients.
 
@@ -14,8 +12,12 @@
 
 **How often.** 3 of 3 runs. The control, with no restart, held in 2 of 2. K2530's control shows that a restart alone does not do it.
 
-**Cause, traced by reading** in `crates/site/core/src/stock/ledger/terms.rs`. `Terms::store` writes one `longest_s` for the whole stock, and `settle_terms` gives it to every loaded key. The old lifetime stays in it while any earlier key waits, and until a later sweep calls `forget_before`. Here none has run. The loaded keys then hand it on to the next restart.
+**Cause.** One longest lifetime was stored for the whole stock, and a start gave it to every loaded key.
 
-**Fix.** Store each former lifetime with the last ID issued under it, and give it only to keys up to that ID. `restore_terms` and `rolled_back_at` have the same mistake, with `peers_longest_s`, which also includes the other node's own setting.
+**Fix.** That of [K2441](K2441.md). Each key is stored with its own lifetime, and the stock with each former setting and when it ended.
 
-**Test.** `bugs/cases/k2531_restart_undoes_a_shorter_lifetime.py`.
+**Elsewhere.** The fault search found a second way. A peer that had been cut off through the fall said the old setting after a restart, and was taken to know of a rise that had not been stored. It now says when it was told that, in the source's running time.
+
+**Cost.** That of K2441.
+
+**Tests.** `a_key_keeps_its_own_lifetime_although_an_earlier_key_has_a_longer_one` and `a_node_that_has_missed_a_fall_does_not_undo_it`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. The second failed with stored ages alone. The script that first showed it holds, and is deleted.

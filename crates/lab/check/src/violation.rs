@@ -24,6 +24,8 @@ pub enum ViolationKind {
     NeverCollected,
     /// A key was acknowledged before every disk that should hold it did.
     NotDurable,
+    /// A key is still stored after its lifetime, and any time in which its source was out of reach.
+    Outlived,
     RepeatedId,
     /// A pair's ID was not above its last.
     IdOrder,

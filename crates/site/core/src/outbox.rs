@@ -71,7 +71,8 @@ fn awaits(message: &Message) -> Awaits {
         },
         Message::Ledger(message) => match message {
             LedgerMessage::Owners(_) if planted::has(Bug::TellOwnersEarly) => Nothing,
-            LedgerMessage::Owners(_) => Heirs,
+            // An heir that knows of no issue may issue the key later.
+            LedgerMessage::Owners(_) | LedgerMessage::Ages(_) | LedgerMessage::AgesTold(_) => Heirs,
             LedgerMessage::Recounted => Commit,
             // A key that has been read or has ended stays so, whatever this disk remembers.
             LedgerMessage::Finished(_)
@@ -89,6 +90,7 @@ fn awaits(message: &Message) -> Awaits {
             | LedgerMessage::Skipped(_)
             | LedgerMessage::Laxer(_)
             | LedgerMessage::Forgotten(_)
+            | LedgerMessage::AskAges(_)
             | LedgerMessage::Recount => Nothing,
             // They only make a call wait, and hold for one session.
             LedgerMessage::Expiring(_) | LedgerMessage::AskExpired(_) | LedgerMessage::Expired(_) => Nothing,
@@ -117,7 +119,7 @@ fn awaits(message: &Message) -> Awaits {
             | ForwardingMessage::AskFates(..) => Nothing,
         },
         Message::Terms(
-            TermsMessage::Lifetime(_)
+            TermsMessage::Lifetime(..)
             | TermsMessage::LongestLifetime(_)
             | TermsMessage::Blind(..)
             | TermsMessage::Upgraded(..),

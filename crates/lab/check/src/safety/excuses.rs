@@ -25,6 +25,8 @@ pub enum Excuse {
     CollectionUndone,
     /// A collected key is left with both of its nodes, since a fault just after the reading left neither with that record.
     ForgottenByBoth,
+    /// A key may be stored past its lifetime, since its source and another node have both lost their disks.
+    AgeLostWithDisks,
     /// A wrong "not found", new keys for a retry or two winners of a vote, while two copies of a machine ran.
     SecondCopy,
     /// An ID is below one that the pair got while the call was under way, from another machine.

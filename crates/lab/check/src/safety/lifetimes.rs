@@ -1,10 +1,18 @@
-//! How long a key must wait for its slave, while `key_lifetime_s` changes.
+//! How long a key must wait for its slave, and how long it may, while `key_lifetime_s` changes.
 
 use std::ops::RangeInclusive;
 
 use keybraid_core::NodeId;
 
 use super::{Exchange, Safety};
+use crate::Outage;
+
+/// A node finds an expired key within a second, and both ends have erased it this long after its end.
+const ERASURE_LAG_S: f64 = 5.0;
+/// What one start can add to a key's life: the end of the last run that was not stored, and the wait for witnesses.
+const LOST_BY_START_S: f64 = 2.0;
+/// The other end is told a key's age this long after its issue, so a lost disk can take that much of it.
+const AGE_TOLD_AFTER_S: f64 = 2.5;
 
 #[derive(Default)]
 pub(super) struct Lifetimes {
@@ -12,6 +20,8 @@ pub(super) struct Lifetimes {
     first_s: Option<u64>,
     /// In order, from when a node had each.
     changes: Vec<(NodeId, f64, u64)>,
+    /// The like, for the longest that any of its machines had.
+    longest: Vec<(NodeId, f64, u64)>,
 }
 
 impl Lifetimes {
@@ -29,12 +39,54 @@ impl Safety {
         self.lifetimes.first_s.get_or_insert(*longest_s);
         *longest_s = (*longest_s).max(*lifetimes_s.end());
         self.lifetimes.changes.push((node, at_s, *lifetimes_s.start()));
+        self.lifetimes.longest.push((node, at_s, *lifetimes_s.end()));
     }
 
     /// Call before another is set, if no machine that could store it has run the node since its last was.
     pub fn take_back_lifetime(&mut self, node: NodeId) {
         let changes = &mut self.lifetimes.changes;
         changes.iter().rposition(|(of, ..)| *of == node).map(|last| changes.remove(last));
+    }
+
+    /// When no disk may have the keys any more: after their own lifetime, and any time in which their source was out of
+    /// reach. `holders` are the nodes that have them or their pads. `None` if every record of their age may be lost.
+    pub fn must_be_erased_s(&self, exchange: &Exchange, holders: &[NodeId]) -> Option<f64> {
+        let &Exchange { ends: (source, _), asked_s, acknowledged_s, collected_s, .. } = exchange;
+        let outages = &self.outages;
+        let losses = outages.crashes.iter().chain(&outages.discards);
+        let losses = Vec::from_iter(losses.filter(|it| it.loses_from_s < f64::INFINITY));
+        let has_lost_disk = losses.iter().any(|it| it.node == source && it.unnoticed_until_s >= asked_s);
+        // Until the other end has been told of a key, only its deed has its lifetime. Any node may be the recorder.
+        let is_untold = losses.iter().any(|it| {
+            let told_by_s = outages.reported_by_s(exchange.ends, acknowledged_s + AGE_TOLD_AFTER_S);
+            it.node == source && it.at_s < told_by_s && it.unnoticed_until_s >= asked_s
+        });
+        if has_lost_disk
+            && losses.iter().any(|it| it.node != source && (is_untold || holders.contains(&it.node)))
+        {
+            return None;
+        }
+        // The other end of a key that was collected at once knows only when it was bound.
+        let from_s = if has_lost_disk && collected_s.is_some() { 0.0 } else { asked_s };
+        let first = (f64::NEG_INFINITY, self.lifetimes.first_s.unwrap_or(self.limits.key_lifetime_s));
+        let changes = self.lifetimes.longest.iter().filter(|(node, ..)| *node == source);
+        let terms = Vec::from_iter([first].into_iter().chain(changes.map(|&(_, at_s, it)| (at_s, it))));
+        let in_force = terms.iter().rposition(|(at_s, _)| *at_s < from_s).unwrap_or(0);
+        let lifetime_s = terms[in_force..].iter().map(|(_, length_s)| *length_s).max()? as f64;
+
+        let starts = outages.starts.iter().filter(|(node, at_s)| holders.contains(node) && *at_s >= asked_s);
+        let uncounted_s =
+            starts.count() as f64 * LOST_BY_START_S + f64::from(has_lost_disk) * AGE_TOLD_AFTER_S;
+        let is_in_the_way = |span: &&Outage| match has_lost_disk {
+            true => holders.iter().any(|node| span.parts((source, *node))),
+            false => span.parts((source, source)),
+        };
+        let (mut away_s, mut counted_to_s) = (0.0, asked_s);
+        for span in outages.spans.iter().filter(is_in_the_way) {
+            away_s += (span.to_s + span.grace_s - span.from_s.max(counted_to_s)).max(0.0);
+            counted_to_s = counted_to_s.max(span.to_s + span.grace_s);
+        }
+        Some(acknowledged_s + lifetime_s + away_s + uncounted_s + ERASURE_LAG_S)
     }
 
     /// A key has the longest lifetime that its master's node has had since it was issued, and knows of.

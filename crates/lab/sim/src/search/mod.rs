@@ -1,6 +1,7 @@
 //! The fault search. Each seed draws a network, its traffic and several overlapping faults. Safety is
 //! checked throughout. Then the faults end, and the network must recover by itself.
 
+mod ages;
 mod areas;
 mod budget;
 mod changes;

@@ -238,7 +238,9 @@ fn nor_does_one_of_release_0_3_0_whose_collected_keys_have_no_deed() {
         }
         for (name, value) in net.world().records_mut(A.into()).unwrap() {
             if name[0] == KEY_RECORD {
-                let shows_endings = value.len() - 4;
+                // Each of the last eight fields is a varint, and the first of them is `shows_endings`.
+                let mut ends = (0..value.len()).rev().filter(|at| value.expose()[*at] < 0x80);
+                let shows_endings = ends.nth(7).unwrap();
                 value.expose_mut()[shows_endings] = 0;
             }
         }

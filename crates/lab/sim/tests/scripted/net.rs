@@ -310,6 +310,18 @@ impl Net {
         kills.into_iter().for_each(|kill| self.end(kill));
     }
 
+    /// The same from disks that have no running time, as before `finalise`. So all of their keys have one age.
+    pub fn restart_with_ages_lost(&mut self, nodes: &[NodeId]) {
+        const RUNNING_TIME_RECORD: u8 = 43;
+        let kills: Vec<_> = nodes.iter().map(|node| self.kill(*node, DiskFate::Kept)).collect();
+        for node in nodes {
+            let records = self.world().records_mut((*node).into()).unwrap();
+            records.remove(&vec![RUNNING_TIME_RECORD]).expect("it holds keys");
+        }
+        self.wait(100 * MILLISECOND);
+        kills.into_iter().for_each(|kill| self.end(kill));
+    }
+
     /// Copies every disk, for a later restart.
     pub fn back_up(&mut self) -> DiskFate {
         let nodes = self.lab.world.topology().node_slots() as u16;

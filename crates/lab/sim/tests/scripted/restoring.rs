@@ -33,7 +33,12 @@ fn a_restore_that_cannot_be_read_is_asked_for_again() {
         &mut net,
         (A, B),
         last,
-        vec![Message::Restoring(RestoringMessage::Restore(unreadable, Vec::new(), false))],
+        vec![Message::Restoring(RestoringMessage::Restore(
+            unreadable,
+            Vec::new(),
+            false,
+            Default::default(),
+        ))],
     );
     net.collect_within(2 * SECOND, &pair, &keys);
 }

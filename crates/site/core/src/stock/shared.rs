@@ -58,7 +58,7 @@ impl Shared {
     /// Returns whether this is the source, whose setting the destination must know.
     pub fn tell_lifetime(&mut self, env: &Env) -> bool {
         if self.channel.leads {
-            self.send(TermsMessage::Lifetime(env.config.limits.key_lifetime_s));
+            self.send(TermsMessage::Lifetime(env.config.limits.key_lifetime_s, env.running_time.at(env.now)));
         }
         self.channel.leads
     }

@@ -1,6 +1,6 @@
 //! A **deed** is what a source knows of a key that it has issued, apart from its secrets. So a recorder may keep it.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::encoding::{decode, encode};
 use crate::mac::mac;
@@ -19,7 +19,7 @@ pub struct Deed {
 }
 
 /// What a deed says beyond its sealed facts. Those of release 0.3.0 have none.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Rider {
     /// These two are as the ledger has them.
     pub shows_endings: bool,
@@ -27,14 +27,27 @@ pub struct Rider {
     /// Ties the key to its token under this mask of its source's. Its destination could have made the seal.
     pub voucher: Option<(Epoch, [u8; 16])>,
     /// Its source had a standby. An heir that lacks the token gives the call other keys, where a lone machine's next run
-    /// would take this deed back first. It is left off the end if it is false.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    /// would take this deed back first.
     pub may_be_superseded: bool,
+    /// Its key's, or 0. It has no age beside that, since a recorder could then end the key by itself.
+    pub lifetime_s: u64,
+}
+
+/// The last two are left off the end while they are zero.
+impl Serialize for Rider {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let head = (self.shows_endings, self.is_unvouched, self.voucher);
+        match (self.may_be_superseded, self.lifetime_s) {
+            (false, 0) => head.serialize(serializer),
+            (true, 0) => (head, true).serialize(serializer),
+            tail => (head, tail).serialize(serializer),
+        }
+    }
 }
 
 /// For a deed inside a message, where it cannot grow.
 pub(super) mod without_rider {
-    use serde::{Deserializer, Serializer};
+    use serde::Deserializer;
 
     use super::*;
 

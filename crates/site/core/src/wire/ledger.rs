@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{KeyClaim, StockId};
-use crate::{KeyId, RetryToken};
+use crate::{KeyId, Micros, RetryToken};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LedgerMessage {
@@ -53,6 +53,41 @@ pub enum LedgerMessage {
     Expired(Vec<(KeyId, bool)>),
     /// The destination may have delivered keys with these serials from a disk that it has lost.
     Forgotten(Vec<Range<u64>>),
+    /// Of issued keys and of their pads, by serial. It goes ahead of their owners.
+    Ages(Vec<(u64, Age)>),
+    /// The sender's disk is old, so it asks for the ages of its keys from this serial on.
+    AskAges(u64),
+    /// Follows the `Ages` that answer that, and says where to ask for more.
+    AgesTold(Option<u64>),
+}
+
+/// How old a key is at least, and how long it was promised. No two nodes need agree on the time for that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Age {
+    /// If not, it counts from the bind, and the key may have been issued since.
+    pub is_issued: bool,
+    pub micros: Micros,
+    pub lifetime_s: u64,
+}
+
+impl Age {
+    /// Of a key that has been issued by now.
+    pub(crate) fn issued(lifetime_s: u64) -> Self {
+        Self { is_issued: true, micros: 0, lifetime_s }
+    }
+
+    /// Both are as of the same moment. A copy can only have missed some of the key's time, or a rise of its lifetime.
+    pub(crate) fn merge(self, other: Self) -> Self {
+        match (self.is_issued, other.is_issued) {
+            (true, false) => self,
+            (false, true) => other,
+            _ => Self {
+                is_issued: self.is_issued,
+                micros: self.micros.max(other.micros),
+                lifetime_s: self.lifetime_s.max(other.lifetime_s),
+            },
+        }
+    }
 }
 
 /// Of the digests of the sender's unfinished keys in a range.

@@ -184,7 +184,7 @@ fn just_expired(pair: &Pair, prepare: impl FnOnce(&mut Net)) -> Backlog {
         set_lifetime(net, &EVERY_NODE, 30);
         prepare(net);
     });
-    backlog.net.restart(&[A], DiskFate::Kept);
+    backlog.net.restart_with_ages_lost(&[A]);
     let ends_at = backlog.net.now() + 30 * SECOND;
     backlog.net.wait(15 * SECOND);
     backlog.slow_lines(0.0);
@@ -239,7 +239,6 @@ fn the_rest_of_an_expired_backlog_is_served_once_it_has_been_given_longer() {
     }
 }
 
-/// A restart gives the keys one age.
 fn expire(pair: &Pair, prepare: impl FnOnce(&mut Net)) {
     let lifetime_s = 30 + std::env::var("BACKLOG_BATCHES").map_or(0, |it| it.parse::<u64>().unwrap() / 25);
     let mut backlog = Backlog::of(pair, false, |net| {
@@ -248,7 +247,8 @@ fn expire(pair: &Pair, prepare: impl FnOnce(&mut Net)) {
         }
         prepare(net);
     });
-    backlog.net.restart(&[A, B], DiskFate::Kept);
+    backlog.net.restart_with_ages_lost(&[A]);
+    backlog.net.restart(&[B], DiskFate::Kept);
     backlog.net.wait((lifetime_s - 8) * SECOND);
     backlog.slow_lines(0.0);
     backlog.watch_until_erased(15 * SECOND + 4 * backlog.patience);

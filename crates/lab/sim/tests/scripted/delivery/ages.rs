@@ -1,56 +1,202 @@
-//! No disk says how old a key is, and a crash loses some of a slave's minute. So keys stay for longer than they should.
+//! No restart, lost disk or move gives a key more time, and none gives it less.
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{Limits, Micros, SECOND, Served};
-use keybraid_sim::world::DiskFate;
+use keybraid_core::wire::AFTER_0_5;
+use keybraid_core::{Limits, MILLISECOND, Micros, SECOND, Served};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
 
 use crate::net::*;
-use crate::recovery::estates::set_lifetime;
+use crate::recovery::estates::{set_lifetime, set_protocol};
 
 fn is_on_a_disk(net: &Net, keys: &Served) -> bool {
     [A, B].iter().any(|node| net.disk_holds(*node, keys.keys[0].1.expose()))
 }
 
-#[test]
-fn a_key_would_keep_its_own_lifetime_after_a_lost_disk_although_an_earlier_key_has_a_longer_one() {
-    let is_kept = |loses_disk: bool| {
-        let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 100, ..Limits::default() });
-        let pair = Pair::a_to_b();
-        net.ask(&pair).unwrap();
-        set_lifetime(&mut net, &EVERY_NODE, 5);
+/// Between two sites, within one, and with keys that are too large for a page.
+fn each_pair(key_lifetime_s: u64, test: impl Fn(Net, Pair)) {
+    for pair in [Pair::a_to_b(), Pair::new(0, A, A), Pair::a_to_b().with(|request| request.key_bytes = 256)] {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s, ..Limits::default() });
+        net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
         net.wait(2 * SECOND);
-        let later = net.ask(&pair).unwrap();
-        if loses_disk {
-            net.restart(&[A], DiskFate::Empty);
+        println!("to {:?}, {} bytes", pair.request.slave_node, pair.request.key_bytes);
+        test(net, pair);
+    }
+}
+
+/// Two keys that are issued now, and when their lifetime is over.
+struct Waiting([Served; 2], Micros);
+
+impl Waiting {
+    fn for_s(lifetime_s: u64, net: &mut Net, pair: &Pair) -> Self {
+        let end = net.now() + lifetime_s * SECOND;
+        let mut ask = || {
+            let mut reply = None;
+            net.within(2 * SECOND, |net| {
+                reply = net.ask(pair).ok();
+                reply.is_some()
+            });
+            reply.unwrap()
+        };
+        Self([ask(), ask()], end)
+    }
+
+    /// One can be collected until its end, and the other is erased within `leeway_s` of that.
+    #[track_caller]
+    fn assert_end(self, net: &mut Net, pair: &Pair, leeway_s: u64) {
+        let Self([collected, left], end) = self;
+        net.wait(end - 300 * MILLISECOND - net.now());
+        net.collect(pair, &collected).expect("it has its whole lifetime");
+        net.wait(leeway_s * SECOND);
+        assert!(!is_on_a_disk(net, &left), "a key has outlived its end");
+        assert!(net.collect(pair, &left).is_err());
+    }
+}
+
+/// K2441.
+#[test]
+fn a_key_expires_although_its_masters_node_restarts_often() {
+    each_pair(40, |mut net, pair| {
+        let keys = Waiting::for_s(40, &mut net, &pair);
+        for _ in 0..5 {
+            net.wait(7 * SECOND);
+            net.restart(&[A, B], DiskFate::Kept);
         }
-        net.wait(40 * SECOND);
-        is_on_a_disk(&net, &later)
-    };
-    assert!(!is_kept(false));
-    let is_kept = is_kept(true);
-    open_bug("K2403", "still stored", || assert!(!is_kept, "a key with a lifetime of 5 s is still stored"));
+        keys.assert_end(&mut net, &pair, 3 + 5);
+    });
 }
 
 #[test]
-fn a_key_would_expire_although_its_masters_node_restarts_often() {
-    let is_served = |restarts: bool| {
-        let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 10, ..Limits::default() });
-        let pair = Pair::a_to_b();
-        let keys = net.ask(&pair).unwrap();
-        for _ in 0..10 {
-            if restarts {
-                net.restart(&[A], DiskFate::Kept);
-            }
-            net.wait(7 * SECOND);
+fn a_key_keeps_its_age_through_takeovers() {
+    each_pair(40, |mut net, pair| {
+        net.world().add_standby(A);
+        net.wait(3 * SECOND);
+        let keys = Waiting::for_s(40, &mut net, &pair);
+        for _ in 0..3 {
+            net.wait(9 * SECOND);
+            let down = net.begin(Fault::Kill(A, Default::default()).at(Which::Active));
+            net.wait(2 * SECOND);
+            net.end(down);
         }
-        (0..10).any(|_| {
-            net.wait(SECOND / 10);
-            net.collect(&pair, &keys).is_ok()
-        })
-    };
-    assert!(!is_served(false));
-    let is_served = is_served(true);
-    open_bug("K2441", "seven lifetimes", || assert!(!is_served, "a key was served after seven lifetimes"));
+        keys.assert_end(&mut net, &pair, 3 + 3);
+    });
+}
+
+#[test]
+fn a_key_keeps_its_age_through_old_and_empty_disks() {
+    for (is_copied_first, loses_others) in
+        [(None, false), (Some(false), false), (Some(true), false), (None, true)]
+    {
+        each_pair(60, |mut net, pair| {
+            let before = net.back_up();
+            let keys = Waiting::for_s(60, &mut net, &pair);
+            net.wait(SECOND);
+            let disk = is_copied_first
+                .map_or(DiskFate::Empty, |is_first| if is_first { before } else { net.back_up() });
+            for node in [B, R1, R2, R3] {
+                net.wait(10 * SECOND);
+                net.restart(&Vec::from_iter(loses_others.then_some(node)), DiskFate::Empty);
+            }
+            net.wait(10 * SECOND);
+            net.restart(&[A], disk);
+            keys.assert_end(&mut net, &pair, 4);
+        });
+    }
+}
+
+#[test]
+fn so_does_one_that_its_slave_had_at_once() {
+    each_pair(40, |mut net, pair| {
+        let pair = pair.with(|request| request.retry = Some([1; 16]));
+        let (keys, end) = (net.rekey(&pair), net.now() + 40 * SECOND);
+        net.wait(25 * SECOND);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(end - SECOND - net.now());
+        net.collect_with(&pair, &keys, Delivery::Whole).unwrap().expect("a retry gets it");
+        net.wait(6 * SECOND);
+        assert!(!is_on_a_disk(&net, &keys));
+    });
+}
+
+/// K2403 and K2531. The key is issued just before the restart, so only its deed has its lifetime.
+#[test]
+fn a_key_keeps_its_own_lifetime_although_an_earlier_key_has_a_longer_one() {
+    for disk in [DiskFate::Kept, DiskFate::Empty] {
+        each_pair(100, |mut net, pair| {
+            let earlier = Waiting::for_s(100, &mut net, &pair);
+            set_lifetime(&mut net, &EVERY_NODE, 10);
+            net.wait(2 * SECOND);
+            let later = Waiting::for_s(10, &mut net, &pair);
+            net.restart(&[A], disk);
+            later.assert_end(&mut net, &pair, 5);
+            net.restart(&[A], DiskFate::Kept);
+            earlier.assert_end(&mut net, &pair, 6);
+        });
+    }
+}
+
+#[test]
+fn a_lost_disk_gives_a_key_no_lifetime_of_the_other_nodes_own() {
+    each_pair(10, |mut net, pair| {
+        set_lifetime(&mut net, &[B, R1, R2, R3], 900);
+        let keys = Waiting::for_s(10, &mut net, &pair);
+        net.wait(4 * SECOND);
+        net.restart(&[A], DiskFate::Empty);
+        keys.assert_end(&mut net, &pair, 4);
+    });
+}
+
+#[test]
+fn a_node_that_has_missed_a_fall_does_not_undo_it() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 100, ..Limits::default() });
+    let pair = Pair::new(0, A, A);
+    net.rekey(&Pair::a_to_b());
+    net.wait(2 * SECOND);
+    let cut = net.begin(Fault::Cut(B, Cut::Everyone));
+    set_lifetime(&mut net, &[A], 20);
+    net.wait(5 * SECOND);
+    let keys = Waiting::for_s(20, &mut net, &pair);
+    net.restart(&[A], DiskFate::Kept);
+    net.end(cut);
+    keys.assert_end(&mut net, &pair, 5);
+}
+
+#[test]
+fn a_rise_that_has_come_and_gone_outlasts_any_disk() {
+    for (node, is_old) in [(A, false), (A, true), (B, false)] {
+        each_pair(20, |mut net, pair| {
+            let keys = Waiting::for_s(60, &mut net, &pair);
+            net.wait(SECOND);
+            let disk = if is_old { net.back_up() } else { DiskFate::Empty };
+            for lifetime_s in [60, 20] {
+                set_lifetime(&mut net, &[A], lifetime_s);
+                net.wait(2 * SECOND);
+            }
+            for lost in [(node, disk), (A, DiskFate::Kept), (A, DiskFate::Empty)] {
+                net.restart(&[lost.0], lost.1);
+                net.wait(12 * SECOND);
+            }
+            keys.assert_end(&mut net, &pair, 6);
+        });
+    }
+}
+
+/// Release 0.5.0 may have run in between, so nothing that was stored of a key's age can be believed.
+#[test]
+fn before_finalise_a_restart_starts_a_keys_time_again_and_afterwards_none_does() {
+    let nodes = [A, B];
+    let mut net = Net::cold(THREE_PATHS, Limits { key_lifetime_s: 30, ..Limits::default() });
+    set_protocol(&mut net, AFTER_0_5 - 1);
+    net.wait(20 * SECOND);
+    let pair = Pair::a_to_b();
+    let Waiting(keys, _) = Waiting::for_s(30, &mut net, &pair);
+    net.wait(20 * SECOND);
+    net.restart(&nodes, DiskFate::Kept);
+    let keys = Waiting(keys, net.now() + 30 * SECOND);
+    net.wait(10 * SECOND);
+    set_protocol(&mut net, AFTER_0_5);
+    net.wait(10 * SECOND);
+    net.restart(&nodes, DiskFate::Kept);
+    keys.assert_end(&mut net, &pair, 5);
 }
 
 /// How long a key that was read under a token stays stored, while its slave reads a newer one every 2 s.

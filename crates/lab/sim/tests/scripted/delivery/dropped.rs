@@ -12,7 +12,7 @@ use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, FaultId};
 use crate::moves::relocate;
 use crate::net::*;
 
-/// Keys are bound ahead, so the slave's node allows them ten minutes more.
+/// The slave's node allows a key ten minutes more than its lifetime.
 const OUTLASTS: u64 = 640 * SECOND;
 
 fn warm(pair: &Pair) -> Net {
@@ -22,7 +22,7 @@ fn warm(pair: &Pair) -> Net {
     net
 }
 
-/// A restart takes those ten minutes away from a key whose owner is known.
+/// By then they know each key's owner and age.
 fn restart_later(net: &mut Net, nodes: &[NodeId]) {
     net.wait(4 * SECOND);
     net.restart(nodes, DiskFate::Kept);
@@ -53,7 +53,7 @@ fn a_rise_that_the_slaves_node_missed_holds() {
         raise(&mut net);
         net.collect(&pair, &read).unwrap();
         net.collect_with(&pair, &unread, Delivery::Unread);
-        net.wait(40 * SECOND);
+        net.wait(OUTLASTS);
         assert!(!holds(&net, B, &waiting) && !holds(&net, B, &unread));
         restart_later(&mut net, restarted);
         assert_eq!(refusal(&net.collect(&pair, &waiting)), Some(Refusal::CatchingUp));
@@ -75,7 +75,7 @@ fn keepers_that_missed_a_rise_have_their_shares_again() {
     restart_later(&mut net, &keepers);
     let cut = net.begin(Fault::Cut(A, Cut::Everyone));
     raise(&mut net);
-    net.wait(40 * SECOND);
+    net.wait(OUTLASTS);
     net.end(cut);
     net.wait(10 * SECOND);
     net.restart(&[A], DiskFate::Empty);
@@ -91,7 +91,7 @@ fn a_key_that_ends_first_at_the_slaves_node_is_recorded_as_expired_and_not_sent_
         restart_later(&mut net, &[B]);
         let down = net.kill(A, DiskFate::Kept);
         net.collect_with(&pair, &unread, Delivery::Unconfirmed);
-        net.wait(if source_is_down { 40 } else { 10 } * SECOND);
+        net.wait(if source_is_down { 640 } else { 610 } * SECOND);
         restart_later(&mut net, if source_is_down { &[B] } else { &[] });
         net.end(down);
         net.wait(20 * SECOND);
@@ -143,7 +143,7 @@ fn a_backlog_that_was_dropped_expires_in_steps_and_is_not_sent_again() {
     });
     restart_later(&mut net, &[B]);
     let down = net.kill(A, DiskFate::Kept);
-    net.wait(40 * SECOND);
+    net.wait(OUTLASTS);
     net.end(down);
     let (mut recorded, until) = (0, net.now() + 5 * SECOND);
     while net.now() < until {
@@ -163,7 +163,7 @@ fn a_slave_that_is_moved_from_its_silent_node_has_the_longer_lifetime() {
     restart_later(&mut net, &[B]);
     let cut = net.begin(Fault::Cut(B, Cut::Everyone));
     raise(&mut net);
-    net.wait(40 * SECOND);
+    net.wait(OUTLASTS);
     relocate(&mut net, &mut mover, &pair.request.slave, B, R1);
     net.end(cut);
     net.wait(5 * SECOND);
@@ -246,7 +246,7 @@ fn a_key_that_a_retry_gets_after_a_long_outage_is_sent_again() {
     let keys = net.ask(&pair).unwrap();
     restart_later(&mut net, &[B]);
     let down = net.kill(A, DiskFate::Kept);
-    net.wait(40 * SECOND);
+    net.wait(OUTLASTS);
     assert!(!holds(&net, B, &keys));
     let cut = net.begin(Fault::Cut(B, Cut::Everyone));
     net.end(down);
@@ -260,7 +260,7 @@ fn a_key_that_a_retry_gets_after_a_long_outage_is_sent_again() {
 fn back_unaware(net: &mut Net, keys: &Served) -> FaultId {
     restart_later(net, &[B]);
     let down = net.kill(A, DiskFate::Kept);
-    net.wait(40 * SECOND);
+    net.wait(OUTLASTS);
     assert!(!holds(net, B, keys));
     let cut = net.begin(Fault::Cut(B, Cut::Everyone));
     net.end(down);

@@ -97,7 +97,7 @@ fn a_backlog_that_expires_at_once_is_erased_in_small_steps() {
     let pair = Pair::new(0, A, A).with(|request| request.count = 128);
     (0..40).for_each(|_| _ = net.ask(&pair).unwrap());
     net.wait(3 * SECOND);
-    net.restart(&[A], DiskFate::Kept);
+    net.restart_with_ages_lost(&[A]);
     net.wait(19 * SECOND);
     let (mut left, until) = (net.status(A).uncollected_keys, net.now() + 4 * SECOND);
     assert_eq!(left, 40 * 128);
@@ -166,7 +166,7 @@ fn a_machine_that_was_replaced_in_a_pause_records_no_key_as_expired() {
 
 /// K2530 and K2651.
 #[test]
-fn a_lost_disk_at_the_masters_node_only_starts_a_keys_time_again() {
+fn a_lost_disk_at_the_masters_node_adds_no_ten_minutes_to_a_keys_life() {
     for (is_empty, loses_deeds) in [(true, false), (true, true), (false, false)] {
         let (mut net, pair) = with_lifetime(10);
         let backup = net.back_up();
@@ -176,9 +176,9 @@ fn a_lost_disk_at_the_masters_node_only_starts_a_keys_time_again() {
         let nodes = Vec::from_iter([A].into_iter().chain(recorder));
         assert!(!nodes.contains(&B), "the test stages nothing");
         net.restart(&nodes, if is_empty { DiskFate::Empty } else { backup });
-        net.wait(9 * SECOND);
+        net.wait(6800 * MILLISECOND);
         net.collect(&pair, &collected).unwrap();
-        net.wait(16 * SECOND);
+        net.wait(4 * SECOND);
         assert_eq!(net.collect(&pair, &left).unwrap_err(), Denied::NotFound, "{is_empty}, {loses_deeds}");
         assert!(EVERY_NODE.iter().all(|node| !net.disk_holds(*node, left.keys[0].1.expose())));
     }

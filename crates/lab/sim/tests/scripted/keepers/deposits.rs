@@ -131,7 +131,8 @@ fn no_retry_gets_a_key_on_the_seal_of_its_slaves_former_home() {
         let is_its_own = keys.keys.iter().any(|(id, _)| name.ends_with(id.untagged().0.as_bytes()));
         if name[0] == RECORDED_RECORD && is_its_own {
             let mut bytes = value.expose().to_vec();
-            *bytes.last_mut().unwrap() ^= 1;
+            // Only a flag and the lifetime follow the voucher.
+            *bytes.iter_mut().nth_back(3).unwrap() ^= 1;
             *value = Secret::copy_of(&bytes);
         }
     }

@@ -67,6 +67,13 @@ impl End {
             (AskExpired(ids), Some(_)) => shared.send(common.ledger.on_asked_if_expired(env, shared.id, ids)),
             (Expired(answers), None) => common.ledger.on_expired(env, shared.id, answers),
             (Forgotten(ranges), Some(_)) => common.ledger.accounts.on_forgotten(env, shared.id, ranges),
+            (Ages(ages), _) => common.ledger.on_ages(env, shared.id, ages),
+            (AskAges(from), _) => common
+                .ledger
+                .on_asked_for_ages(env, shared.id, from)
+                .into_iter()
+                .for_each(|it| shared.send(it)),
+            (AgesTold(rest), _) => common.ledger.on_ages_told(env, shared.id, rest),
             // These are for the other end.
             (Dropped(_) | AskExpired(_) | Forgotten(_), None)
             | (Laxer(_) | Expiring(_) | Expired(_), Some(_)) => {}

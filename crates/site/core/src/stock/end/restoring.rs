@@ -10,8 +10,8 @@ impl End {
         use RestoringMessage::*;
         let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
         match message {
-            Restore(keys, read_under, was_sent) => {
-                self.ledger_sync.restoring.on_restore(env, common, shared, keys, (read_under, was_sent))
+            Restore(keys, read_under, was_sent, age) => {
+                self.ledger_sync.restoring.on_restore(env, common, shared, keys, (read_under, was_sent, age))
             }
             Wanted(id, takes_one_path) => {
                 if common.ledger.get(shared.id, id).is_some() {

@@ -42,7 +42,7 @@ impl End {
         };
         shared.channel.adopt_secret(shipment.block);
         if let Purpose::Restore(keys) = &shipment.contents.purpose {
-            self.ledger_sync.restoring.on_arrived(&cx.common.ledger, shared, &shipment, keys);
+            self.ledger_sync.restoring.on_arrived(cx.env, &cx.common.ledger, shared, &shipment, keys);
         } else if let Some(source) = &mut self.source {
             source.on_arrived(cx.env, shared, shipment);
         }

@@ -8,7 +8,7 @@ use super::key::Dropped;
 use super::{Accounts, HeldKey, Ledger, Promise};
 use crate::KeyId;
 use crate::env::Env;
-use crate::wire::StockId;
+use crate::wire::{Age, StockId};
 
 impl Accounts {
     pub fn take_drops(&mut self, stock: StockId) -> Vec<(KeyId, u64, bool)> {
@@ -22,7 +22,7 @@ impl Accounts {
 
     /// A key that is sent again must be kept for this long, or it would be dropped and sent over and over.
     pub fn longest_lifetime_s(&mut self, stock: StockId) -> u64 {
-        self.account(stock).terms.longest_since(0)
+        self.account(stock).terms.longest_s()
     }
 }
 
@@ -33,7 +33,9 @@ impl Ledger {
         let key_bytes = held.stored.key.take().map_or(0, |key| key.len() as u32);
         held.stored.dropped = Some(Dropped { after_s: account.terms.lifetime_of(&held), key_bytes });
         let has_own_record = held.has_own_record;
-        account.insert(untagged, HeldKey { since: env.now, ..held });
+        // If it is sent again, it comes with the age that its source goes by.
+        held.stored.stamp = account.terms.stamp(env.now, Age::default());
+        account.insert(untagged, held);
         account.untold_drops.push(untagged);
         if has_own_record {
             self.store_alone(env, stock, untagged);

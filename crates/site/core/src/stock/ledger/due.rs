@@ -26,7 +26,7 @@ const LOOK_AGAIN: Micros = 20 * MILLISECOND;
 struct Scan {
     stock: StockId,
     after: Bound<KeyId>,
-    /// When the oldest key that it has left was entered, of those that may have been issued.
+    /// The oldest stamp that it has left, of the keys that may have been issued.
     oldest: Micros,
 }
 
@@ -110,7 +110,7 @@ impl Ledger {
         for (&stock, account) in self.accounts.iter_mut() {
             if env.now >= account.first_expiry && account.holds_keys() && !account.is_being_scanned {
                 (account.first_expiry, account.is_being_scanned) = (Micros::MAX, true);
-                due.scans.push_back(Scan { stock, after: Unbounded, oldest: env.now });
+                due.scans.push_back(Scan { stock, after: Unbounded, oldest: env.running_time.at(env.now) });
                 (due.begun_at, due.commit) = (env.now, Some(env.journal.once_durable_in_time(())));
             }
         }
@@ -160,7 +160,7 @@ impl Ledger {
             } else {
                 first_expiry = first_expiry.min(ends_at);
                 if stock.source != env.me() || held.may_be_issued() {
-                    scan.oldest = scan.oldest.min(held.since);
+                    scan.oldest = scan.oldest.min(self.accounts[&stock].terms.stamp_of(held).at);
                 }
             }
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use super::storage::Log;
+use super::storage::decode_log;
 use super::{Accounts, HeldKey, Ledger, Promise, State, StoredKey, pages};
 use crate::env::Env;
 use crate::journal::Record;
@@ -38,6 +38,7 @@ impl Ledger {
         stored: StoredKey,
         has_own_record: bool,
     ) {
+        self.latest_stamp = self.latest_stamp.max(stored.stamp.at);
         let is_unowned = stored.stage.is_read() && stored.issued.is_none();
         if stock.is_for_guests() || stored.promise == Promise::Withdrawn || is_unowned {
             self.unsettled.insert((stock, untagged));
@@ -89,7 +90,7 @@ impl Ledger {
     pub(super) fn load_logs(&mut self, me: NodeId, logs: BTreeMap<u64, &[u8]>) -> Result<(), u64> {
         let mut last_lines = BTreeMap::new();
         for (&number, value) in &logs {
-            for (stock, lines) in postcard::from_bytes::<Log>(value).or(Err(number))? {
+            for (stock, lines) in decode_log(value).ok_or(number)? {
                 last_lines.extend(
                     lines.into_iter().map(|(serial, line)| ((stock, pages::id_at(stock, serial)), line)),
                 );
@@ -139,6 +140,7 @@ impl Ledger {
 
     /// A run starts, and has loaded its other records.
     pub fn on_loaded(&mut self, env: &mut Env) {
+        env.running_time.resume(env.now, self.latest_stamp);
         self.apply_counts_at_upgrade(env.me());
         self.settle_terms(env);
         self.pairs.on_loaded(env.now);

@@ -41,7 +41,7 @@ impl StoredKey {
 }
 
 impl Accounts {
-    /// The key has just been issued.
+    /// The key has just been issued, or is a pad that has just had its deposit.
     pub fn tell_owner(&mut self, now: Micros, stock: StockId, untagged: KeyId) {
         if stock.source != stock.destination {
             self.account(stock).untold_owners.push_back((now + TOLD_AFTER, untagged));
@@ -60,20 +60,22 @@ impl Accounts {
     }
 
     /// A destination that has handed a key over has stored whose it is. Only one that has said that it lacks that is told.
-    pub fn take_owners_due(&mut self, env: &Env, stock: StockId) -> Vec<KeyClaim> {
-        let is_known = |HeldKey { stored, .. }: &HeldKey| {
+    /// A keeper is told only a pad's [age](super::ages).
+    pub fn take_owners_due(&mut self, env: &Env, stock: StockId) -> Vec<KeyId> {
+        let is_known = |HeldKey { stored, is_pad, .. }: &HeldKey| {
             stored.stage.is_handed_over()
-                && stored.issued.as_ref().is_some_and(|it| env.config.moves.of(&it.slave).is_none())
+                && (*is_pad
+                    || stored.issued.as_ref().is_some_and(|it| env.config.moves.of(&it.slave).is_none()))
         };
-        let mut claims = Vec::new();
+        let mut keys = Vec::new();
         while let Some((due, untagged)) =
             self.account(stock).untold_owners.pop_front_if(|(due, _)| *due <= env.now)
         {
-            if due == ASKED_FOR || !self.get(stock, untagged).is_some_and(is_known) {
-                claims.extend(self.owner(stock, untagged));
+            if self.get(stock, untagged).is_some_and(|held| due == ASKED_FOR || !is_known(held)) {
+                keys.push(untagged);
             }
         }
-        claims
+        keys
     }
 
     pub fn owner(&self, stock: StockId, untagged: KeyId) -> Option<KeyClaim> {
@@ -94,6 +96,9 @@ impl Ledger {
     /// At the destination.
     pub fn on_owner(&mut self, env: &Env, stock: StockId, claim: KeyClaim) {
         let KeyClaim { id, master, slave, revoked, refuse_single_path, .. } = claim;
+        if self.get(stock, id.untagged()).is_some_and(|held| held.stored.issued.is_none()) {
+            self.note_issue(env, (stock, id.untagged()), None);
+        }
         let account = self.accounts.account(stock);
         let held = account.entries.get_mut(&id.untagged()).filter(|held| held.stored.issued.is_none());
         let Some(held) = held.filter(|_| master.len().max(slave.len()) <= MAX_NAME_BYTES) else { return };
@@ -182,15 +187,16 @@ impl Ledger {
     pub fn on_owner_returned(&mut self, env: &mut Env, stock: StockId, claim: KeyClaim) {
         let (untagged, is_short) =
             (claim.id.untagged(), claim.master.len().max(claim.slave.len()) <= MAX_NAME_BYTES);
-        let account = self.accounts.account(stock);
         // A run that has been replaced may still have it ready.
-        let Some(HeldKey { stored, .. }) =
-            account.entries.get_mut(&untagged).filter(|held| held.may_be_issued())
+        let Some(HeldKey { stored, .. }) = self.get(stock, untagged).filter(|held| held.may_be_issued())
         else {
             return;
         };
         let is_awaited = stored.issued.is_none() && stored.key.is_some() && stored.stage.is_read();
         if is_awaited && is_short && stored.tag_key.confirms(&claim, claim.revoked) {
+            self.note_issue(env, (stock, untagged), None);
+            let account = self.accounts.account(stock);
+            let stored = &mut account.entries.get_mut(&untagged).expect("it was just found").stored;
             let KeyClaim { id, master, slave, revoked, refuse_single_path, .. } = claim;
             stored.refuses_single_path |= refuse_single_path;
             (stored.issued, stored.revoked) = (Some(Issued { id, master, slave, retry: None }), revoked);

@@ -87,7 +87,7 @@ impl Account {
             Some(last) => last.end = last.end.max(serials.end),
             None => self.skipped.push(serials),
         }
-        let lifetime_ms = self.terms.longest_since(0).saturating_mul(1000);
+        let lifetime_ms = self.terms.longest_s().saturating_mul(1000);
         let bound_ms =
             env.unix_ms.saturating_sub(lifetime_ms).saturating_sub(UNISSUED_LIFETIME / MILLISECOND);
         let expired = self.skipped.partition_point(|it| it.end <= serials::clock_floor(bound_ms, true));

@@ -10,9 +10,10 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 
 use super::pages::{Details, Page, id_at, ids_of_page, page_of, serials_of_page};
+use super::stamp::Stamps;
 use super::{Accounts, HeldKey};
 use crate::env::Env;
-use crate::journal::Record;
+use crate::journal::{self, Record};
 use crate::wire::{AFTER_0_4, Place, StockId};
 use crate::{MILLISECOND, Micros, SECOND};
 
@@ -27,8 +28,8 @@ const PAGES_PER_STEP: usize = 16;
 
 pub(super) type PageId = (StockId, u64);
 
-/// By stock, each key's serial, and nothing more unless its page still holds it.
-pub(super) type Log<'a> = Vec<(StockId, Vec<(u64, Option<Details<'a>>)>)>;
+/// By stock, each key's serial, and nothing more unless its page still holds it. Their stamps follow it.
+type Log<'a> = Vec<(StockId, Vec<(u64, Option<Details<'a>>)>)>;
 
 /// A page that lags behind its lines.
 struct Stale {
@@ -191,7 +192,10 @@ impl Storage {
                 (keys[0].0, lines)
             };
             let log: Log = self.changed.chunk_by(|a, b| a.0 == b.0).map(lines).collect();
-            env.journal.put(Record::Log(self.logs.end), &log);
+            let mut stamps = Stamps::default();
+            let lines = log.iter().flat_map(|(_, lines)| lines);
+            lines.flat_map(|(_, line)| line).for_each(|line| stamps.push(line.stamp));
+            env.journal.put(Record::Log(self.logs.end), &(log, stamps));
             self.logs.end += 1;
         }
         self.changed.clear();
@@ -224,6 +228,15 @@ impl Storage {
         (std::mem::replace(&mut self.logs.start, needed)..needed)
             .for_each(|log| env.journal.delete(Record::Log(log)));
     }
+}
+
+/// `None` if it is damaged.
+pub(super) fn decode_log(value: &[u8]) -> Option<Log<'_>> {
+    let (mut log, tail) = postcard::take_from_bytes::<Log>(value).ok()?;
+    let mut next_stamp = journal::decode::<Stamps>(tail)?.each();
+    let lines = log.iter_mut().flat_map(|(_, lines)| lines);
+    lines.flat_map(|(_, line)| line).for_each(|line| line.stamp = next_stamp());
+    Some(log)
 }
 
 pub(crate) fn stocks_in_log(value: &[u8]) -> impl Iterator<Item = StockId> {

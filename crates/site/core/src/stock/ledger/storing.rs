@@ -47,6 +47,7 @@ impl Ledger {
         self.store_changes(env);
         self.retries.store(env);
         self.storage.store_in_pages(env, &self.accounts);
+        self.store_running_time(env, true);
     }
 
     /// Call in each turn, so that no lazy commit has a whole backlog's writes.

@@ -1,10 +1,9 @@
 //! What a stock's keys were promised: how long they wait, and whose they were at an upgrade. Also whether to believe them.
 //!
-//! A key gets the longest lifetime that has been in force since it was entered, so no change shortens its life.
-//! A restart enters it again, with the longest lifetime that any of the stock's keys had. So does the other node,
-//! when it sends a lost key again, or this one's disk is found to be old.
-//! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
-//! Then it [drops](super::dropped) it.
+//! A key has the lifetime in its [stamp](super::ages), or any longer one that has been in force at its source since.
+//! So no change shortens its life, and none needs a key to be stored again.
+//! The source ends it. The destination may have missed a rise, or counted time that its source has not, so it keeps a key
+//! for ten minutes more. Then it [drops](super::dropped) it.
 //!
 //! A key for a foreign slave is promised only for a minute after its last try. One whose reading a crash may have taken gets just that.
 
@@ -15,12 +14,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::key::MOVED_ON_AFTER;
+use super::stamp::Stamp;
 use super::{HeldKey, Ledger};
 use crate::encoding::encode;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Record};
 use crate::mac::mac;
-use crate::wire::{Message, StockId, TermsMessage};
+use crate::running_time::RunningTime;
+use crate::wire::{Age, Message, StockId, TermsMessage};
 use crate::{AppName, KeyId, Micros, Revocations, Revoked, SECOND};
 
 /// Keeps a message within its limit, whatever the names.
@@ -56,6 +57,12 @@ struct Stored {
     /// The longest lifetime of any key.
     longest_s: u64,
     forgotten: Vec<Range<u64>>,
+    /// Release 0.5.0 has none of these.
+    lifetime_s: u64,
+    earlier: Vec<(Micros, u64)>,
+    lacks_ages: bool,
+    said_at: Micros,
+    fell_at: Micros,
 }
 
 /// The longest lifetime of any key of the stock whose terms are stored so.
@@ -63,21 +70,29 @@ pub(super) fn stored_lifetime_s(record: &[u8]) -> Option<u64> {
     journal::decode(record).map(|stored: Stored| stored.longest_s)
 }
 
+/// Its times are in the node's running time.
 #[derive(Default)]
 pub(super) struct Terms {
+    time: RunningTime,
+    /// The source's setting.
     lifetime_s: u64,
-    /// A loaded key gets a whole lifetime from then on, since no clock is trusted across a restart.
-    loaded_at: Micros,
-    /// What the source last said that its setting is.
+    /// At the destination, its own setting. It keeps a key for that long too, since a rise is made at every node.
+    destinations_s: Option<u64>,
+    /// What the source last said that its setting is, and its own running time then.
     sources_s: u64,
+    said_at: Micros,
+    /// When the source's setting last fell.
+    fell_at: Micros,
     /// The longest lifetime of the other node's keys, as far as this session has said.
-    peers_longest_s: u64,
+    pub peers_longest_s: u64,
     /// Longer lifetimes than today's, each with when it was last in force.
     earlier: Vec<(Micros, u64)>,
-    /// The like for lost keys that have come back. They hold for no key that this run has bound.
-    restored: Vec<(Micros, u64)>,
-    /// When this run found its disk to be old. Only the other node knows what the keys until then were promised.
+    /// The longest lifetime in any key's stamp, if that may be above all of those, and when such a key was last stamped.
+    longest_stamped: Option<(Micros, u64)>,
+    /// When this run found its disk to be old. A key that has not been stamped since may have missed a rise.
     rolled_back_at: Option<Micros>,
+    /// A run found its disk to be old, and has yet to be told every key's age.
+    pub lacks_ages: bool,
     upgrade: Option<Upgrade>,
     /// Those of the other node's counts at its upgrade that are below this one's.
     lower_counts: BTreeMap<AppName, u32>,
@@ -90,17 +105,40 @@ pub(super) struct Terms {
 }
 
 impl Terms {
+    /// When the key ends, on the process's clock.
     pub fn expiry(&self, held: &HeldKey) -> Micros {
-        let since = held.since.max(self.loaded_at);
+        let Stamp { at, age } = self.stamp_of(held);
         if held.stored.dropped.is_some() {
-            return since + DROPPED_KEPT;
+            return self.time.reaches(at + DROPPED_KEPT);
         }
-        let lifetime = self.longest(since, held.is_own).saturating_mul(SECOND);
-        if held.is_export_in_doubt() {
-            return since + lifetime.min(MOVED_ON_AFTER);
+        let lifetime = self.lifetime_of(held).saturating_mul(SECOND);
+        let margin = if age.is_issued && self.destinations_s.is_none() { 0 } else { UNISSUED_LIFETIME };
+        let end = self.time.reaches((at + margin).saturating_add(lifetime).saturating_sub(age.micros));
+        match held.is_export_in_doubt() {
+            true => end.min(held.wanted_at.max(self.time.reaches(0)) + lifetime.min(MOVED_ON_AFTER)),
+            false => end,
         }
-        let unissued = if held.may_be_issued_later { UNISSUED_LIFETIME } else { 0 };
-        (since + unissued).saturating_add(lifetime)
+    }
+
+    /// A key that release 0.5.0 stored, or a run before `finalise`, counts from when the running time began.
+    pub fn stamp_of(&self, HeldKey { stored, .. }: &HeldKey) -> Stamp {
+        let age = Age { is_issued: stored.issued.is_some(), ..Age::default() };
+        if stored.stamp.at < self.time.began { Stamp { at: self.time.began, age } } else { stored.stamp }
+    }
+
+    pub fn age(&self, now: Micros, held: &HeldKey) -> Age {
+        let Stamp { at, age } = self.stamp_of(held);
+        let micros = age.micros.saturating_add(self.time.at(now).saturating_sub(at));
+        Age { micros, lifetime_s: age.lifetime_s.max(self.longest_since(at)), ..age }
+    }
+
+    /// For a key that has this age now.
+    pub fn stamp(&mut self, now: Micros, age: Age) -> Stamp {
+        let at = self.time.at(now);
+        if age.lifetime_s > self.lifetime_s {
+            self.longest_stamped = Some((at, self.longest_stamped.map_or(0, |it| it.1).max(age.lifetime_s)));
+        }
+        Stamp { at, age }
     }
 
     pub fn precedes_upgrade(&self, untagged: KeyId) -> bool {
@@ -113,19 +151,37 @@ impl Terms {
         Some(upgrade.counts.of(master, slave))
     }
 
-    /// Takes up the settings in force. Returns whether the lifetime has changed.
-    pub fn review(&mut self, env: &Env) -> bool {
-        let new = env.config.limits.key_lifetime_s.max(self.sources_s);
+    /// Takes up the settings in force. Returns whether a lifetime has changed.
+    pub fn review(&mut self, env: &Env, stock: StockId) -> bool {
+        let own_s = env.config.limits.key_lifetime_s;
+        let destinations_s = (stock.peer_of(env.me()) == Some(stock.source)).then_some(own_s);
+        let new = if destinations_s.is_some() { self.sources_s } else { own_s };
         let old = std::mem::replace(&mut self.lifetime_s, new);
-        self.earlier.extend((old > new).then_some((env.now, old)));
+        self.time = env.running_time;
+        if old > new {
+            self.fell_at = self.time.at(env.now);
+            self.earlier.push((self.fell_at, old));
+        }
         self.earlier.retain(|(_, lifetime_s)| *lifetime_s > new);
-        old != new
+        std::mem::replace(&mut self.destinations_s, destinations_s) != destinations_s || old != new
     }
 
-    /// No key that may have been issued is older than this.
+    /// The stock has keys from an earlier run.
+    fn resume(&mut self, time: RunningTime) {
+        let Some(stored) = &self.stored else { return };
+        self.longest_stamped = Some((time.resumed, stored.longest_s));
+        self.rolled_back_at = self.lacks_ages.then_some(time.resumed);
+        let is_dated = time.is_continued && stored.lifetime_s > 0;
+        let earlier =
+            stored.earlier.iter().filter(|_| is_dated).map(|&(until, it)| (until.min(time.resumed), it));
+        self.earlier = earlier.collect();
+        self.lifetime_s = if is_dated { stored.lifetime_s } else { stored.longest_s };
+    }
+
+    /// No key that may have been issued has an older stamp than this.
     pub fn forget_before(&mut self, oldest: Micros) {
         self.earlier.retain(|(until, _)| *until >= oldest);
-        self.restored.retain(|(until, _)| *until >= oldest);
+        self.longest_stamped.take_if(|(at, _)| *at < oldest);
         self.rolled_back_at.take_if(|at| *at < oldest);
     }
 
@@ -139,45 +195,64 @@ impl Terms {
         }
     }
 
+    pub fn is_stored(&self) -> bool {
+        self.stored.is_some()
+    }
+
     /// Writes them if they have changed.
     pub fn store(&mut self, env: &mut Env, stock: StockId) {
         let stored = Stored {
             sources_s: self.sources_s,
             upgrade: self.upgrade.clone(),
             is_from_old_disk: self.is_from_old_disk,
-            longest_s: self.longest_since(0),
+            longest_s: self.longest_s(),
             forgotten: self.forgotten.clone(),
+            lifetime_s: self.lifetime_s,
+            earlier: self.earlier.clone(),
+            lacks_ages: self.lacks_ages,
+            said_at: self.said_at,
+            fell_at: self.fell_at,
         };
         if self.stored.as_ref() != Some(&stored) && !stock.is_for_guests() {
             // The setting may be lower again at the next start.
-            if self.stored.as_ref().is_some_and(|old| old.longest_s < stored.longest_s) {
+            if self
+                .stored
+                .as_ref()
+                .is_some_and(|old| old.longest_s < stored.longest_s || old.lifetime_s < stored.lifetime_s)
+            {
                 env.journal.hurry();
             }
             env.journal.put(Record::Terms(stock), self.stored.insert(stored));
         }
     }
 
-    pub fn longest_since(&self, since: Micros) -> u64 {
-        self.longest(since, false)
+    /// The longest lifetime of any key.
+    pub fn longest_s(&self) -> u64 {
+        self.kept_since(0).max(self.longest_stamped.map_or(0, |(_, lifetime_s)| lifetime_s))
     }
 
+    /// As this node goes by it.
     pub fn lifetime_of(&self, held: &HeldKey) -> u64 {
-        self.longest(held.since, held.is_own)
+        let Stamp { at, age } = self.stamp_of(held);
+        age.lifetime_s.max(self.kept_since(at))
     }
 
-    fn longest(&self, since: Micros, is_own: bool) -> u64 {
-        let restored = self.restored.iter().filter(|_| !is_own);
-        let recalled = self.rolled_back_at.map(|at| (at, self.peers_longest_s));
-        let earlier =
-            self.earlier.iter().chain(restored).copied().chain(recalled).filter(|(until, _)| *until >= since);
-        earlier.map(|(_, lifetime_s)| lifetime_s).fold(self.lifetime_s, u64::max)
+    fn kept_since(&self, since: Micros) -> u64 {
+        let missed_s = if self.rolled_back_at >= Some(since) { self.peers_longest_s } else { 0 };
+        self.longest_since(since).max(missed_s).max(self.destinations_s.unwrap_or(0))
+    }
+
+    /// The longest that the source's setting has been since then.
+    fn longest_since(&self, since: Micros) -> u64 {
+        let earlier = self.earlier.iter().filter(|(until, _)| *until >= since);
+        earlier.map(|(_, lifetime_s)| *lifetime_s).fold(self.lifetime_s, u64::max)
     }
 }
 
 impl Ledger {
     /// It leaves out those that a source still has as its setting.
     pub fn longest_own_lifetime_s(&self, env: &Env) -> u64 {
-        let of_stocks = self.accounts.values().map(|it| (it.terms.longest_since(0), it.terms.sources_s));
+        let of_stocks = self.accounts.values().map(|it| (it.terms.longest_s(), it.terms.sources_s));
         let own =
             of_stocks.filter(|(longest_s, sources_s)| longest_s > sources_s).map(|(longest_s, _)| longest_s);
         own.fold(env.config.limits.key_lifetime_s, u64::max)
@@ -192,6 +267,9 @@ impl Ledger {
             upgrade,
             is_from_old_disk: stored.is_from_old_disk,
             forgotten: stored.forgotten.clone(),
+            lacks_ages: stored.lacks_ages,
+            said_at: stored.said_at,
+            fell_at: stored.fell_at,
             stored: Some(stored),
             ..Terms::default()
         };
@@ -200,11 +278,12 @@ impl Ledger {
 
     /// Call once every record has been loaded.
     pub(super) fn settle_terms(&mut self, env: &mut Env) {
+        for (_, account) in self.accounts.iter_mut() {
+            account.terms.fell_at = account.terms.fell_at.min(env.running_time.resumed);
+        }
         for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
-            (account.terms.loaded_at, account.first_expiry) = (env.now, 0);
-            if let Some(stored) = &account.terms.stored {
-                account.terms.lifetime_s = stored.longest_s;
-            }
+            account.terms.resume(env.running_time);
+            (account.asking.from, account.first_expiry) = (account.terms.lacks_ages.then_some(0), 0);
             account.review_terms(env, *stock);
         }
         let upgrade = self.accounts.values().find_map(|account| account.terms.upgrade.as_ref());
@@ -257,7 +336,10 @@ impl Ledger {
     /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
     pub fn on_old_disk(&mut self, env: &mut Env) {
         for (stock, account) in self.accounts.iter_mut() {
-            account.terms.rolled_back_at = account.holds_keys().then_some(env.now);
+            account.terms.rolled_back_at = account.holds_keys().then_some(env.running_time.at(env.now));
+            if account.holds_keys() && stock.peer_of(env.me()).is_some() {
+                (account.terms.lacks_ages, account.asking.from) = (true, Some(0));
+            }
             if account.holds_keys() && !account.is_caught_up && stock.peer_of(env.me()).is_some() {
                 account.terms.is_from_old_disk = true;
                 if stock.destination == env.me() {
@@ -269,21 +351,27 @@ impl Ledger {
     }
 
     /// The source has said what its setting is.
-    pub fn on_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
+    pub fn on_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64, at: Micros) {
         let account = self.account(stock);
-        account.terms.sources_s = lifetime_s;
+        (account.terms.sources_s, account.terms.said_at) = (lifetime_s, at);
         account.terms.peers_longest_s = account.terms.peers_longest_s.max(lifetime_s);
         account.review_terms(env, stock);
     }
 
     /// The destination has said what it last heard of this source's setting. An earlier run may have died before it stored that.
-    pub fn on_former_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
+    pub fn on_former_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64, at: Micros) {
+        let led = self.accounts.iter().filter(|(id, _)| id.source == stock.source);
+        let fell_at = led.map(|(_, account)| account.terms.fell_at).max();
+        // It has only missed a fall.
+        if env.running_time.is_continued && at > 0 && fell_at > Some(at) {
+            return;
+        }
         // The other node may be a keeper.
         let is_concerned = |id: &StockId| *id == stock || [id.source, id.destination] == [stock.source; 2];
         for (id, account) in self.accounts.iter_mut().filter(|(id, it)| is_concerned(id) && it.holds_keys()) {
             let terms = &mut account.terms;
-            if lifetime_s > terms.longest_since(terms.loaded_at) {
-                terms.earlier.push((terms.loaded_at, lifetime_s));
+            if lifetime_s > terms.longest_since(terms.time.resumed) {
+                terms.earlier.push((terms.time.resumed, lifetime_s));
                 terms.store(env, *id);
             }
         }
@@ -294,36 +382,16 @@ impl Ledger {
         // The other node may be a keeper.
         let own = self.accounts.iter_mut().filter(|(id, _)| [id.source, id.destination] == [stock.source; 2]);
         for terms in own.map(|(_, account)| &mut account.terms) {
-            if lifetime_s > terms.peers_longest_s {
-                terms.peers_longest_s = lifetime_s;
-                terms
-                    .restored
-                    .iter_mut()
-                    .for_each(|(_, restored_s)| *restored_s = lifetime_s.max(*restored_s));
-            }
+            terms.peers_longest_s = terms.peers_longest_s.max(lifetime_s);
         }
-    }
-
-    /// Call before a lost key is entered. One for a pair at this node comes back through the stocks that it leads.
-    pub(super) fn restore_terms(&mut self, env: &mut Env, stock: StockId) {
-        let longest_s = if stock.source == stock.destination {
-            let led = self.accounts.iter().filter(|(id, _)| id.source == stock.source);
-            // Its pads may be on the disk, and then it is back before any keeper has been heard.
-            led.map(|(_, it)| it.terms.peers_longest_s.max(it.terms.longest_since(0))).max().unwrap_or(0)
-        } else {
-            self.account(stock).terms.peers_longest_s
-        };
-        let account = self.account(stock);
-        account.terms.restored.retain(|(_, lifetime_s)| *lifetime_s > longest_s);
-        account.terms.restored.push((env.now, longest_s));
-        account.open_terms(env, stock);
     }
 
     /// The terms, for the other node, which may have lost its own.
     pub(super) fn upgrade_messages(&mut self, env: &Env, stock: StockId) -> Vec<Message> {
         let account = self.account(stock);
-        let heard = (stock.source != env.me()).then_some(TermsMessage::Lifetime(account.terms.sources_s));
-        let longest = TermsMessage::LongestLifetime(account.terms.longest_since(0));
+        let heard = (stock.source != env.me())
+            .then_some(TermsMessage::Lifetime(account.terms.sources_s, account.terms.said_at));
+        let longest = TermsMessage::LongestLifetime(account.terms.longest_s());
         let lifetimes = heard.into_iter().chain([longest]).map(Message::from);
         let Some(Upgrade { last_key, counts }) = &account.terms.upgrade else { return lifetimes.collect() };
         let mut counts =

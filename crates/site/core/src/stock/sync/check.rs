@@ -8,11 +8,11 @@
 
 use std::collections::BTreeMap;
 
-use super::ledger_sync::CLAIMS_PER_MESSAGE;
+use super::ledger_sync::LedgerSync;
 use crate::env::{Env, REQUEST_DEADLINE};
 use crate::stock::ledger::Ledger;
 use crate::stock::shared::Shared;
-use crate::wire::{CheckMessage, LedgerMessage};
+use crate::wire::CheckMessage;
 use crate::{KeyId, MILLISECOND, Micros};
 
 /// A rekey must bear several losses.
@@ -89,10 +89,7 @@ impl Check {
             self.owners.pop_first();
         }
         let told = self.owners.entry(last).or_insert_with(|| {
-            let owners = Vec::from_iter(ids.iter().filter_map(|id| ledger.accounts.owner(shared.id, *id)));
-            owners
-                .chunks(CLAIMS_PER_MESSAGE)
-                .for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
+            LedgerSync::send_owners_of(env, ledger, shared, ids);
             shared.send(CheckMessage::StoreOwners(last));
             Told { at: env.now, is_stored: false }
         });

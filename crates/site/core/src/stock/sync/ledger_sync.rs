@@ -10,7 +10,7 @@ use comparison::Comparison;
 use super::restoring::Restoring;
 use crate::env::Env;
 use crate::stock::context::Common;
-use crate::stock::ledger::{Ending, HeldKey, Ledger};
+use crate::stock::ledger::{AGES_PER_MESSAGE, Ending, HeldKey, Ledger};
 use crate::stock::shared::Shared;
 use crate::wire::{LedgerMessage, Listing, Sum, TermsMessage};
 use crate::{KeyId, MILLISECOND, Micros, SECOND};
@@ -41,6 +41,7 @@ pub(in crate::stock) struct LedgerSync {
     pub is_peer_in_step: bool,
     may_bind: bool,
     owners_told: usize,
+    has_ages_to_ask: bool,
     report_at: Option<Micros>,
     /// When this node asked for the recount that it awaits, and for the last one that it got.
     recounting_since: Option<Micros>,
@@ -72,7 +73,7 @@ impl LedgerSync {
 
     /// Whether it waits for a timer.
     pub fn is_waiting(&self) -> bool {
-        self.comparison.as_ref().is_some_and(Comparison::has_steps)
+        self.has_ages_to_ask || self.comparison.as_ref().is_some_and(Comparison::has_steps)
     }
 
     fn is_level(&self) -> bool {
@@ -86,6 +87,10 @@ impl LedgerSync {
         Common { ledger, serials, .. }: &mut Common,
         shared: &mut Shared,
     ) {
+        if self.is_in_step {
+            ledger.ask_ages(env, shared.id).into_iter().for_each(|question| shared.send(question));
+            self.has_ages_to_ask = ledger.account(shared.id).has_ages_to_ask();
+        }
         let Some(comparison) = &mut self.comparison else { return };
         let unentered = comparison.advance(env, ledger, shared);
         let is_done = comparison.is_done();
@@ -164,10 +169,25 @@ impl LedgerSync {
     }
 
     pub fn send_owners(env: &Env, ledger: &mut Ledger, shared: &mut Shared) {
-        let owners = ledger.accounts.take_owners_due(env, shared.id);
-        owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(LedgerMessage::Owners(part.to_vec())));
+        let ids = ledger.accounts.take_owners_due(env, shared.id);
+        Self::send_owners_of(env, ledger, shared, &ids);
         let laxer = ledger.take_laxer(shared.id);
         laxer.chunks(IDS_PER_REPORT).for_each(|part| shared.send(LedgerMessage::Laxer(part.to_vec())));
+    }
+
+    /// Their ages go first, since an owner alone would have them counted from now.
+    pub fn send_owners_of(env: &Env, ledger: &Ledger, shared: &mut Shared, ids: &[KeyId]) {
+        for ids in ids.chunks(CLAIMS_PER_MESSAGE.min(AGES_PER_MESSAGE)) {
+            // Whichever end has a read key had its age with its bytes, or as it handed it over.
+            let is_waiting =
+                |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|it| !it.stored.stage.is_read());
+            let waiting = Vec::from_iter(ids.iter().copied().filter(is_waiting));
+            ledger.tell_ages(env, shared.id, &waiting).into_iter().for_each(|ages| shared.send(ages));
+            let owners = Vec::from_iter(ids.iter().filter_map(|id| ledger.accounts.owner(shared.id, *id)));
+            if !owners.is_empty() {
+                shared.send(LedgerMessage::Owners(owners));
+            }
+        }
     }
 
     /// Call before anything that the source could take as word that a key was not delivered.
