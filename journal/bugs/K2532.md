@@ -1,6 +1,4 @@
-# K2532: one late collection and one orderly restart start the minute again for all newer keys that were read under a token
-
-**Known issue.** No fix has landed.
+# K2532: one late collection and one orderly restart started the minute again for all newer keys that were read under a token
 
 **Found by** a model checking a record of clients.
 
@@ -14,8 +12,10 @@
 
 **How often.** 2 of 2 runs. The control, in which Bob collects A first, held in 1 of 1. I first saw it in decrypted files from a run under load.
 
-**Cause, traced by reading.** `Pair::marks` in `crates/site/core/src/stock/ledger/read.rs` stores the least count so far, in the order of IDs. So an older key that was just wanted lowers every newer key's count, and one with no count yet ends the list. `ReadKeys::resume` loads those.
+**Cause.** `Pair::marks` in `crates/site/core/src/stock/ledger/read.rs` stored the least count so far, in the order of IDs. So an older key that was just wanted lowered every newer key's count, and one with no count yet ended the list. A start also put the keys in the order of their IDs, and only the first can be finished.
 
-**Fix.** Let marks rise as well as fall, by storing runs of equal counts. Or state the real bound. `Strays` stores its counts through the same code.
+**Fix.** Marks are runs of equal counts, which can rise, or be none. A start puts the keys in the order of their counts. Strays use the same code.
 
-**Test.** `bugs/cases/k2532_restart_forgets_the_minute.py`.
+**Cost.** Up to 36 bytes for each key that was read out of order. Past 256 marks none rises, so a slave that collects in no order at all can still lose some of its minute. Release 0.5.0 finds no marks in the new record, so going back starts the minute again.
+
+**Test.** `an_older_key_that_was_just_wanted_holds_up_no_other_after_a_restart`, in `crates/lab/sim/tests/scripted/delivery/minute.rs`. It fails without the fix. The script that first showed it holds, and is deleted.

@@ -1,6 +1,4 @@
-# K2853: after a move, a new key from one master starts the minute again for another master's read keys
-
-**Known issue.** No fix has landed.
+# K2853: after a move, a new key from one master started the minute again for another master's read keys
 
 **Found by** a model testing the core.
 
@@ -14,8 +12,8 @@
 
 **How often.** 2 of 2. If he leaves the other master's key alone, it held in 2 of 2.
 
-**Cause,** by reading. `Partings::oldest_asked` (`crates/site/core/src/stock/ledger/partings.rs`) has one ID for each slave, and `on_read_on` drops every count at or above it. But each node numbers its own keys. Here a key issued 45 s later had the lower ID, and the script checks that.
+**Cause.** `Partings::oldest_asked` (`crates/site/core/src/stock/ledger/partings.rs`) had one ID for each slave, and every count at or above it was dropped. But each node numbers its own keys. Here a key issued 45 s later had the lower ID.
 
-**Fix.** Keep `oldest_asked` for each master and slave. `on_stray_asked` has both names.
+**Fix.** It has one ID for each pair. That costs one more entry for each master of a moved slave.
 
-**Test.** `bugs/cases/k2853_another_pairs_key_restarts_the_minute.py`.
+**Test.** `another_masters_key_with_a_lower_id_does_not_start_the_minute_again_after_a_move`, in `crates/lab/sim/tests/scripted/delivery/minute.rs`. It fails without the fix. The script that first showed it holds, and is deleted.

@@ -1,6 +1,4 @@
-# K2857: a move starts the minute again if the master's node is away for 30 s
-
-**Known issue.** No fix has landed.
+# K2857: a move started the minute again if the master's node was away for 30 s
 
 **Found by** a model testing the core.
 
@@ -14,8 +12,10 @@
 
 **How often.** 2 of 2. With `west` down for 10 s, it held in 2 of 2. I first saw it after a second copy of `west` had taken its place, when 128 keys were still given 89 s or more after their reading.
 
-**Cause,** by reading. The old home tells its counts only for `TOLD_FOR`, 30 s (`crates/site/core/src/stock/ledger/partings.rs`). `ReadKeys::carry` drops the count of any key that its source has not yet named to the new home.
+**Cause.** The old home tells its counts only for 30 s (`crates/site/core/src/stock/ledger/partings.rs`). The new home dropped the count of any key that its source had not yet named.
 
-**Fix.** Have the new home keep a count until the key is named, or the old home repeat it while it still has the key. Or add this case to `docs/api.md`.
+**Fix.** The new home keeps such a count until the key is named, and believes it then if the slave has not asked for the key meanwhile.
 
-**Test.** `bugs/cases/k2857_late_source_restarts_the_minute.py`.
+**Cost.** About 60 bytes of memory for each such key, for up to a lifetime after the last. They are not stored, since a new home that has restarted cannot know what the slave has asked for.
+
+**Test.** `nor_does_a_source_that_is_down_across_the_move`, in `crates/lab/sim/tests/scripted/delivery/minute.rs`. It fails without the fix. The script that first showed it holds, and is deleted.

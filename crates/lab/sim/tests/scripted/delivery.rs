@@ -9,6 +9,7 @@ mod dropped;
 mod evidence;
 mod forgotten;
 mod lifetimes;
+mod minute;
 mod moved;
 mod quota;
 mod rate;

@@ -1,6 +1,5 @@
 //! No restart, lost disk or move gives a key more time, and none gives it less.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::wire::AFTER_0_5;
 use keybraid_core::{Limits, MILLISECOND, Micros, SECOND, Served};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
@@ -8,7 +7,7 @@ use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
 use crate::net::*;
 use crate::recovery::estates::{set_lifetime, set_protocol};
 
-fn is_on_a_disk(net: &Net, keys: &Served) -> bool {
+pub fn is_on_a_disk(net: &Net, keys: &Served) -> bool {
     [A, B].iter().any(|node| net.disk_holds(*node, keys.keys[0].1.expose()))
 }
 
@@ -197,29 +196,4 @@ fn before_finalise_a_restart_starts_a_keys_time_again_and_afterwards_none_does()
     net.wait(10 * SECOND);
     net.restart(&nodes, DiskFate::Kept);
     keys.assert_end(&mut net, &pair, 5);
-}
-
-/// How long a key that was read under a token stays stored, while its slave reads a newer one every 2 s.
-fn time_to_erase(crashes_after_readings: Option<u64>) -> Micros {
-    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-    let (read, began) = (net.rekey(&pair.clone().with(|it| it.retry = Some([1; 16]))), net.now());
-    for reading in 1..100 {
-        net.rekey(&pair);
-        if crashes_after_readings == Some(reading) {
-            net.restart(&[B], DiskFate::Kept);
-        }
-        net.wait(2 * SECOND);
-        if reading >= 30 && !is_on_a_disk(&net, &read) {
-            return net.now() - began;
-        }
-    }
-    panic!("the key is never erased")
-}
-
-#[test]
-fn a_crash_would_put_off_the_erasure_of_a_read_key_by_ten_seconds_at_most() {
-    let longest = (8..20).map(|readings| time_to_erase(Some(readings))).max().unwrap();
-    let added_s = (longest - time_to_erase(None)) / SECOND;
-    assert!(added_s <= 24, "that is {added_s} s, and more than the manual states");
-    open_bug("K2450", "the crash added", || assert!(added_s <= 10, "the crash added {added_s} s"));
 }

@@ -144,8 +144,8 @@ impl Ledger {
         self.apply_counts_at_upgrade(env.me());
         self.settle_terms(env);
         self.pairs.on_loaded(env.now);
-        self.read.resume(env.now);
-        self.strays.resume(env.now);
+        self.read.resume(env);
+        self.strays.resume(env);
         self.partings.resume(env);
         for (stock, untagged) in std::mem::take(&mut self.unsettled) {
             let Some(held) = self.accounts.get(stock, untagged) else {

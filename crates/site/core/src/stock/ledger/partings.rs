@@ -1,20 +1,25 @@
 //! Carries a slave's minute of [reading on](super::read) to his next home, so that a move puts off no erasure.
 //!
 //! The home that he has left says how far he had got with each key. That is out of date once he asks for the key again.
-//! So the new home believes it only if it has run since before he came, and he has asked it for no key as old.
+//! So the new home believes it only if it has run since before he came, and he has asked it for none of that pair's keys as old.
+//! It keeps a count until the key's source has named the key, which may be long after.
 //! In any doubt the minute starts again.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::Ledger;
+use super::read::Names;
 use crate::env::Env;
-use crate::wire::{ReadOn, StockId};
-use crate::{AppName, KeyId, Micros, Moves, NodeId, SECOND};
+use crate::wire::{KeyClaim, ReadOn, StockId};
+use crate::{KeyId, Micros, Moves, NodeId, SECOND};
 
-/// Its keys' sources name them to the new home in their own time, so it is told several times.
+/// The new home may hear of the move later, so it is told several times.
 const TOLD_EVERY: Micros = 2 * SECOND;
 const TOLD_FOR: Micros = 30 * SECOND;
 const KEYS_PER_PART: usize = 256;
+/// It bounds what a lying home can cost.
+const MOST_UNNAMED: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Partings {
@@ -25,8 +30,18 @@ pub(super) struct Partings {
     /// How far the round that is under way has got, and when the next may begin.
     told_to: Option<usize>,
     tell_at: Micros,
-    /// The oldest key that each moved slave has asked for here, with how many earlier stays he had then.
-    oldest_asked: BTreeMap<AppName, (usize, KeyId)>,
+    /// The oldest key of each pair that its moved slave has asked for here, with how many earlier stays he had then.
+    oldest_asked: BTreeMap<Names, (usize, KeyId)>,
+    /// The counts of the keys that are yet to be named, and when the last came.
+    unnamed: BTreeMap<KeyId, Count>,
+    heard_at: Micros,
+}
+
+struct Count {
+    names: Arc<Names>,
+    from: NodeId,
+    stays: usize,
+    seconds: u64,
 }
 
 fn stays(moves: &Moves, slave: &str) -> usize {
@@ -44,16 +59,20 @@ impl Partings {
         (self.at_start, self.known) = (Moves::clone(&env.config.moves), Moves::clone(&env.config.moves));
     }
 
-    pub fn on_asked(&mut self, slave: &AppName, untagged: KeyId) {
-        let stays = stays(&self.known, slave);
+    pub fn on_asked(&mut self, KeyClaim { id, master, slave, .. }: &KeyClaim) {
+        let (stays, untagged) = (stays(&self.known, slave), id.untagged());
         if stays > 0 {
-            let oldest = self.oldest_asked.entry(slave.clone()).or_insert((stays, untagged));
+            let oldest =
+                self.oldest_asked.entry((master.clone(), slave.clone())).or_insert((stays, untagged));
             *oldest = (stays, if oldest.0 == stays { oldest.1.min(untagged) } else { untagged });
         }
     }
 
     /// Begins a round, if one is due.
     pub(super) fn begin_telling(&mut self, env: &Env) {
+        if env.now - self.heard_at > env.config.longest_lifetime_s(env.me()).saturating_mul(SECOND) {
+            self.unnamed.clear();
+        }
         if self.told_to.is_none() {
             self.to_tell.retain(|(left_at, stock, _)| {
                 env.now < left_at + TOLD_FOR && !env.is_retired(stock.destination)
@@ -108,17 +127,40 @@ impl Ledger {
         &mut self,
         env: &Env,
         from: NodeId,
-        ReadOn { master, slave, stays: told, keys }: ReadOn,
+        ReadOn { master, slave, stays, keys }: ReadOn,
     ) {
-        let Partings { at_start, oldest_asked, .. } = &self.partings;
-        let told = told as usize;
-        if next_home(env, &slave, from, told) != Some(env.me()) || stays(at_start, &slave) >= told {
-            return;
+        let (names, stays) = (Arc::new((master, slave)), stays as usize);
+        for (untagged, seconds) in keys {
+            let count = Count { names: names.clone(), from, stays, seconds };
+            if self.is_current(env, untagged, &count)
+                && !self.carry(untagged, &count)
+                && self.partings.unnamed.len() < MOST_UNNAMED
+            {
+                self.partings.unnamed.insert(untagged, count);
+                self.partings.heard_at = env.now;
+            }
         }
-        let oldest = oldest_asked.get(&slave).filter(|(stays, _)| *stays == told).map(|(_, id)| *id);
-        let unasked =
-            Vec::from_iter(keys.into_iter().filter(|(id, _)| oldest.is_none_or(|oldest| *id < oldest)));
-        let names = (master, slave);
-        [&mut self.read, &mut self.strays.read].into_iter().for_each(|read| read.carry(&names, &unasked));
+    }
+
+    pub(super) fn on_stray_named(&mut self, env: &Env, claim: KeyClaim) {
+        let untagged = claim.id.untagged();
+        if let Some(count) = self.partings.unnamed.remove(&untagged)
+            && self.is_current(env, untagged, &count)
+        {
+            self.carry(untagged, &count);
+        }
+    }
+
+    /// Whether the slave cannot have asked for the key since.
+    fn is_current(&self, env: &Env, untagged: KeyId, Count { names, from, stays: told, .. }: &Count) -> bool {
+        let (Partings { at_start, oldest_asked, .. }, slave) = (&self.partings, &names.1);
+        next_home(env, slave, *from, *told) == Some(env.me())
+            && stays(at_start, slave) < *told
+            && oldest_asked.get(names).is_none_or(|(stays, oldest)| stays != told || untagged < *oldest)
+    }
+
+    /// Returns whether the key is here.
+    fn carry(&mut self, untagged: KeyId, Count { names, seconds, .. }: &Count) -> bool {
+        self.read.carry(names, untagged, *seconds) | self.strays.read.carry(names, untagged, *seconds)
     }
 }

@@ -79,9 +79,9 @@ impl Strays {
     }
 
     /// Every record has been loaded.
-    pub(super) fn resume(&mut self, now: Micros) {
+    pub(super) fn resume(&mut self, env: &Env) {
         self.read.sort_by_id();
-        self.read.resume(now);
+        self.read.resume(env);
     }
 
     pub(super) fn store(&mut self, env: &mut Env) {
@@ -185,13 +185,15 @@ impl Ledger {
     /// At the stock's destination.
     pub fn on_strays(&mut self, env: &mut Env, stock: StockId, word: ForHome) {
         let is_its_own = |claim: &KeyClaim| claim.id.origin() == Some((stock.source, stock.grade));
-        self.strays.take_in(env, word.strays.into_iter().filter(is_its_own));
+        let strays = Vec::from_iter(word.strays.into_iter().filter(is_its_own));
+        self.strays.take_in(env, strays.iter().cloned());
+        strays.into_iter().for_each(|claim| self.on_stray_named(env, claim));
         word.partings.into_iter().for_each(|parting| self.on_read_on(env, stock.source, parting));
     }
 
     /// Its slave still wants this key, if it is a stray.
     pub fn on_stray_asked(&mut self, claim: &KeyClaim) {
-        self.partings.on_asked(&claim.slave, claim.id.untagged());
+        self.partings.on_asked(claim);
         let Some(stray) = self.strays.named.get(&claim.id.untagged()) else { return };
         if stray.claim.id == claim.id && self.strays.finished.remove(&claim.id.untagged()) {
             self.strays.read.add(&as_issued(&stray.claim));
