@@ -38,6 +38,7 @@ Three guesses went: `Terms::restored`, `restore_terms` and `may_be_issued_later`
 - I sent a key's age in a message ahead of the key. It waited for a commit, the key overtook it, and a wrapped key lost a rise. It is now in the key's own message.
 - Ages went with every owner that was asked for. After a lost disk with 32,000 read keys, that refused a bystander on a line of 10 Mbit/s. Read keys need none.
 - A peer's word on the source's last setting looked harmless. It undid a fall that the peer had missed, in 2 of 100 seeds.
+- A destination dated a key by its collection, with the longest lifetime that it had heard of. On an old disk that was too short, and one seed in 900 lost a key to it. Such a disk now takes the other end's longest, or dates nothing.
 
 ## What stands in the way
 

@@ -24,6 +24,7 @@ pub(crate) struct RunningTime {
     stored_at: Micros,
     /// The disk had it.
     pub is_continued: bool,
+    is_stored: bool,
 }
 
 impl RunningTime {
@@ -56,11 +57,13 @@ impl RunningTime {
     pub fn is_due(&self, now: Micros, lifetime_s: u64, has_commit: bool) -> bool {
         let longest = (lifetime_s.saturating_mul(SECOND) / COMMITS_PER_LIFETIME).max(SECOND);
         let idle = ((self.stored_at - self.started_at) / 2).clamp(STORED_EVERY, longest);
-        now >= self.stored_at + if has_commit { STORED_EVERY } else { idle }
+        // Without it, no stamp on the disk counts.
+        !(self.is_continued || self.is_stored)
+            || now >= self.stored_at + if has_commit { STORED_EVERY } else { idle }
     }
 
     pub fn store(&mut self, journal: &mut Journal, now: Micros) {
         journal.put(Record::RunningTime, &(self.began, self.at(now)));
-        self.stored_at = now;
+        (self.stored_at, self.is_stored) = (now, true);
     }
 }

@@ -25,7 +25,7 @@ pub enum Excuse {
     CollectionUndone,
     /// A collected key is left with both of its nodes, since a fault just after the reading left neither with that record.
     ForgottenByBoth,
-    /// A key may be stored past its lifetime, since its source and another node have both lost their disks.
+    /// A key may be stored past its lifetime, since its source has lost its disk, and so has every other record of its age.
     AgeLostWithDisks,
     /// A wrong "not found", new keys for a retry or two winners of a vote, while two copies of a machine ran.
     SecondCopy,

@@ -56,13 +56,15 @@ impl Safety {
         let losses = outages.crashes.iter().chain(&outages.discards);
         let losses = Vec::from_iter(losses.filter(|it| it.loses_from_s < f64::INFINITY));
         let has_lost_disk = losses.iter().any(|it| it.node == source && it.unnoticed_until_s >= asked_s);
-        // Until the other end has been told of a key, only its deed has its lifetime. Any node may be the recorder.
+        // Until the other end has been told of a key, only its deed has its lifetime. Any node may be the recorder,
+        // and a site with a standby has none.
         let is_untold = losses.iter().any(|it| {
             let told_by_s = outages.reported_by_s(exchange.ends, acknowledged_s + AGE_TOLD_AFTER_S);
             it.node == source && it.at_s < told_by_s && it.unnoticed_until_s >= asked_s
         });
-        if has_lost_disk
-            && losses.iter().any(|it| it.node != source && (is_untold || holders.contains(&it.node)))
+        if is_untold && outages.standbys.contains(&source)
+            || has_lost_disk
+                && losses.iter().any(|it| it.node != source && (is_untold || holders.contains(&it.node)))
         {
             return None;
         }

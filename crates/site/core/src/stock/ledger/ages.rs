@@ -63,10 +63,13 @@ impl Ledger {
         let Some(account) = self.accounts.find_account_mut(stock) else { return };
         let Some(held) = account.entries.get_mut(&untagged) else { return };
         let own = account.terms.age(env.now, held);
+        let Some(lifetime_s) = lifetime_s.or_else(|| account.terms.lifetime_at_issue(env, held)) else {
+            return;
+        };
         // An heir can issue a key later than its destination expects.
         let is_destination = stock.peer_of(env.me()) == Some(stock.source);
         let micros = if is_destination { 0 } else { own.micros.saturating_sub(UNISSUED_LIFETIME) };
-        let age = own.merge(Age { micros, ..Age::issued(lifetime_s.unwrap_or(own.lifetime_s)) });
+        let age = own.merge(Age { micros, ..Age::issued(lifetime_s) });
         if age != own {
             held.stored.stamp = account.terms.stamp(env.now, age);
             account.first_expiry = account.first_expiry.min(account.terms.expiry(held));

@@ -160,7 +160,8 @@ impl Terms {
         self.time = env.running_time;
         if old > new {
             self.fell_at = self.time.at(env.now);
-            self.earlier.push((self.fell_at, old));
+            // A key that was stamped at this very moment has its lifetime in its stamp.
+            self.earlier.push((self.fell_at - 1, old));
         }
         self.earlier.retain(|(_, lifetime_s)| *lifetime_s > new);
         std::mem::replace(&mut self.destinations_s, destinations_s) != destinations_s || old != new
@@ -235,6 +236,17 @@ impl Terms {
     pub fn lifetime_of(&self, held: &HeldKey) -> u64 {
         let Stamp { at, age } = self.stamp_of(held);
         age.lifetime_s.max(self.kept_since(at))
+    }
+
+    /// The longest that the key can have been issued with. An old disk knows that only once it has heard the other end.
+    pub fn lifetime_at_issue(&self, env: &Env, held: &HeldKey) -> Option<u64> {
+        let (at, age) = (self.stamp_of(held).at, self.age(env.now, held));
+        let may_be_old =
+            self.rolled_back_at >= Some(at) || env.tenure.disk_may_be_old() && at <= self.time.resumed;
+        match may_be_old && !age.is_issued {
+            true => (self.peers_longest_s > 0).then(|| age.lifetime_s.max(self.peers_longest_s)),
+            false => Some(age.lifetime_s),
+        }
     }
 
     fn kept_since(&self, since: Micros) -> u64 {
