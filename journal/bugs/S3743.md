@@ -1,7 +1,5 @@
 # S3743: one unanswered call starves a link for good, if its far device takes 2.5 s over each
 
-**Known issue.** No fix has landed. The fix of [S2599](S2599.md) brought it, so it was in no release.
-
 **Found by** a model testing link devices.
 
 **Promise.** DEV7 and B11.
@@ -18,4 +16,8 @@
 
 **Cause** (read; the batches fit). `Calls::timed` in `crates/site/device/src/calls.rs` cuts `keys_in_time` to an eighth after a timeout. It raises that only after a call of under 2.5 s, which this device never makes. The near end has the same rule, but recovered in my one run.
 
-**Test.** `bugs/cases/s3743_one_timeout_shrinks_batches_for_good.py`.
+**Fix.** The batch doubles again for as long as twice what the last doubling added would fit in the time limit ([`pace.rs`](../../crates/site/device/src/pace.rs)). So time that a device takes for each call no longer counts as time for each key. [P3745](P3745.md) has the rule that this shares with the link's other limits.
+
+**Cost.** The first doubling after a timeout is a guess. A device that takes over 5 s for an eighth of its batch loses a second batch to it.
+
+**Test.** `a_device_that_is_slow_for_each_call_gets_its_full_batches_back`, in that file, fails with the old rule. The tester's script held on real processes.

@@ -1,7 +1,5 @@
 # S3744: a far device that limits its rate of requests starves its link once there is a backlog
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing link devices.
 
 **Promise.** DEV2 (refused batches) and B11.
@@ -18,6 +16,8 @@
 
 **Cause** (read; the requests fit). `try_fetch` in `crates/site/device/src/device.rs` halves its batch at any refusal, also at 429, and asks again at once. It waits only once it is down to one key, and then the next batch is too early again. A block of over 300 keys so outlasts `FETCH_TIMEOUT`, and all of it is lost. A 429 for the status also sets the batch limit to one.
 
-**Fix.** Wait after a 429, and keep the batch.
+**Fix.** Any request that gets 429 is made again unchanged, after waits that double from 20 ms, for 2.5 s in all. Only then does it count as refused. See [P3745](P3745.md) for the rule.
 
-**Test.** `bugs/cases/s3744_rate_limit_is_taken_for_a_batch_limit.py`.
+**Cost.** A device that answers 429 when it has no key is found to be dry 2.5 s later for each batch. A limit of less than one request in 2.5 s still halves batches.
+
+**Test.** `crates/site/device/tests/rate_limit.rs` fails without the waits. The tester's script held on real processes.

@@ -6,9 +6,12 @@ use keybraid_core::{DeviceKey, DeviceKeyId};
 use keybraid_etsi::{
     ApiError, Batch, ClientError, Endpoint, KeepAlive, Reply, Request, Status, StatusCode, extension,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::pace::{Pace, REQUEST_TIMEOUT};
+
+/// A request that comes too early for a device's rate limit is made again after each of these waits.
+const RATE_LIMIT_WAITS_MS: [u64; 7] = [20, 40, 80, 160, 320, 640, 1280];
 /// A key may arrive between a refused POST and the GET that follows, so once proves nothing.
 const GET_ONLY_AFTER: u8 = 2;
 /// GET fetches one key at a time, so POST is worth another try now and then.
@@ -30,8 +33,9 @@ pub(crate) struct Calls {
     /// The device's name for the node at the other end.
     pub peer: String,
     post: Post,
-    /// How many keys it is thought to serve in time. Only a call that it does not answer lowers this.
-    keys_in_time: u32,
+    pace: Pace,
+    /// How long the device took over the last request.
+    took: Duration,
 }
 
 impl Calls {
@@ -40,14 +44,15 @@ impl Calls {
             http: KeepAlive::new(endpoint),
             peer: peer.into(),
             post: Post::Untried,
-            keys_in_time: u32::MAX,
+            pace: Pace::default(),
+            took: Duration::ZERO,
         }
     }
 
     /// How many of `keys` one call may be for. A GET could draw more than one, but the far end must
     /// keep up.
     pub fn at_most(&self, keys: u32) -> u32 {
-        if matches!(self.post, Post::Untried | Post::Works) { keys.min(self.keys_in_time) } else { 1 }
+        if matches!(self.post, Post::Untried | Post::Works) { self.pace.at_most(keys) } else { 1 }
     }
 
     /// The device has long refused everything, so it may have been swapped for another.
@@ -76,19 +81,17 @@ impl Calls {
         self.timed(ids.len() as u32, Request::dec_keys(&self.peer, ids), get).await
     }
 
-    /// A call that times out still destroys its keys, so the next asks for far fewer.
     async fn timed(
         &mut self,
         count: u32,
         post: Request,
         get: Option<Request>,
     ) -> Result<Vec<DeviceKey>, ClientError> {
-        let started = Instant::now();
         let outcome = self.post_or_get(post, get).await;
-        if started.elapsed() >= REQUEST_TIMEOUT {
-            self.keys_in_time = (count / 8).max(1);
-        } else if outcome.is_ok() && started.elapsed() < REQUEST_TIMEOUT / 4 {
-            self.keys_in_time = self.keys_in_time.max(count.saturating_mul(2));
+        if self.took >= REQUEST_TIMEOUT {
+            self.pace.on_timeout(count);
+        } else if outcome.is_ok() {
+            self.pace.on_served(count, self.took);
         }
         outcome
     }
@@ -139,7 +142,17 @@ impl Calls {
     }
 
     async fn send(&mut self, request: &Request) -> Result<Reply, ClientError> {
-        timeout(REQUEST_TIMEOUT, self.http.send(request)).await?
+        let mut waits = RATE_LIMIT_WAITS_MS.into_iter();
+        loop {
+            let started = Instant::now();
+            let outcome = timeout(REQUEST_TIMEOUT, self.http.send(request)).await;
+            self.took = started.elapsed();
+            let reply = outcome??;
+            match waits.next().filter(|_| reply.status == StatusCode::TOO_MANY_REQUESTS) {
+                Some(ms) => sleep(Duration::from_millis(ms)).await,
+                None => return Ok(reply),
+            }
+        }
     }
 }
 

@@ -29,6 +29,8 @@ const REPEATED_KEYS: usize = 8;
 const REPEATS_FROM_LAST: usize = 4096;
 const SMALL_STORE_PERIOD: Micros = 200 * MILLISECOND;
 const SLOW_DRAW_TIME: Micros = SECOND / 2;
+/// A node gives up a fetch that takes longer.
+const FETCH_TIMEOUT: Micros = 60 * SECOND;
 /// The number of a link's second device.
 const TWIN: u8 = u8::MAX;
 
@@ -38,6 +40,8 @@ pub struct DeviceHabits {
     pub repeats_keys: bool,
     /// How much longer the far end takes to answer.
     pub far_delay: Micros,
+    /// And for each byte.
+    pub far_time_per_byte: Micros,
     pub far_end_refuses: bool,
     /// The far end says that it has no such key, whatever is asked.
     pub far_end_lacks: bool,
@@ -432,14 +436,16 @@ impl World {
         }
         let keys: Option<Vec<_>> = ids.iter().map(|id| self.devices[index].unfetched.remove(id)).collect();
         let bytes = keys.map(|keys| Secret::concat(&keys.iter().map(Secret::expose).collect::<Vec<_>>()));
-        let DeviceHabits { far_delay, far_end_refuses, far_end_lacks, .. } = self.devices[index].habits;
-        let bytes = if far_end_refuses {
+        let DeviceHabits { far_delay, far_time_per_byte, far_end_refuses, far_end_lacks, .. } =
+            self.devices[index].habits;
+        let for_bytes = bytes.as_ref().map_or(0, |bytes| bytes.len() as u64 * far_time_per_byte);
+        let bytes = if far_end_refuses || for_bytes > FETCH_TIMEOUT {
             Err(FetchFailure::Other)
         } else {
             bytes.filter(|_| !far_end_lacks).ok_or(FetchFailure::Lacking)
         };
         self.give(
-            self.devices[index].time_for(ids.len()) + far_delay,
+            self.devices[index].time_for(ids.len()) + far_delay + for_bytes.min(FETCH_TIMEOUT),
             process,
             Input::Fetched { peer, device, block, bytes },
         );

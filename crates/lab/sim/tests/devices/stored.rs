@@ -230,3 +230,17 @@ fn a_pass_stays_in_its_device_while_the_far_one_is_down_and_each_loss_is_counted
         );
     }
 }
+
+/// P3745. The far end takes 120 ms for 256 bits, where the link's rate allows 128.
+#[test]
+fn a_slow_far_device_with_a_backlog_gives_the_links_rate() {
+    let mut net = Net::cold_on(&[(A, R1, 2.0)]);
+    let habits = net.world().device_habits(0);
+    (habits.large_store_bytes, habits.far_time_per_byte) = (Some(1 << 20), 120_000 / 32);
+    net.world().load_devices(0, 5000 * 32);
+    net.wait(70 * SECOND);
+    let before = net.link(A, R1).intake_bytes;
+    net.wait(600 * SECOND);
+    let share = (net.link(A, R1).intake_bytes - before) * 100 / (600 * 250);
+    assert!(share >= 90, "the link kept {share}% of its rate");
+}

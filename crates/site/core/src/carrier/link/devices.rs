@@ -217,7 +217,7 @@ impl Device {
 
     pub fn on_pad(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
         (self.flush, self.probes.is_unconfirmed) = (None, false);
-        self.window.on_answered();
+        self.window.on_confirmed(bytes + HEADER_BYTES, self.last_block.map_or(0, |began| now - began));
         self.confirmed.on_block(now, bytes, bytes_per_s);
         self.pad_bytes.add(now, bytes);
     }
