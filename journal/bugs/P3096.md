@@ -1,7 +1,5 @@
 # P3096: a full quota abroad is still called `peer_unreachable`, from the seventeenth refusal
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the fixes of backlogs and quotas.
 
 **Promise.** SVC11, and `docs/gateways.md`: `enc_keys` refuses as `quota` if a Keybraid peer's is full.
@@ -14,6 +12,8 @@
 
 **Cause** (read; the count fits). `Shelf::on_report` (`crates/site/gateway/src/ready.rs`) counts `quota` as a failure. After 16, `check_worth_trying` refuses all but one call in 250 ms, always as unreachable.
 
-**Fix.** Keep the shelf's last failure, and refuse with that.
+**Fix.** A pair that is not tried is refused as `quota`, if that was its last export's failure.
 
-**Test.** `bugs/cases/p3096_full_quota_abroad_is_called_unreachable.py`.
+**Cost.** After the quota has cleared, that reason can last until the next try, 250 ms later.
+
+**Test.** The one in `crates/site/gateway/src/ready.rs` fails without it. The tester's script held on real processes.

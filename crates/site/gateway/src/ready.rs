@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keybraid_types::Secret;
+use keybraid_types::{Refusal, Secret};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::{Notify, oneshot};
@@ -74,6 +74,8 @@ struct Shelf {
     voided: HashMap<Uuid, Instant>,
     in_flight: usize,
     failures: u32,
+    /// The last of those was for a full quota abroad.
+    is_quota_full: bool,
     probe_at: Option<Instant>,
     /// Which of the gateway's machines to ask.
     machine: usize,
@@ -169,11 +171,32 @@ impl Shelf {
             false => Ok(it),
         });
         self.in_flight -= 1;
+        self.is_quota_full = matches!(report, Err(Failure::Refused(Refusal::Quota)));
         (self.failures, self.machine) = match report {
             Ok(_) | Err(Failure::NotFound) => (0, machine),
             Err(_) => (self.failures.saturating_add(1), machine + 1),
         };
         report
+    }
+
+    /// `failing` counts its peer's exports under way whose pairs' last had failed.
+    fn admit(&mut self, now: Instant, failing: usize) -> Result<(), Failure> {
+        let is_resting = self.failures >= FAILURES_BEFORE_PROBING && Some(now) < self.probe_at;
+        // A pair that has only begun to fail is likelier to be served, so the others cannot crowd it out.
+        let is_crowded_out = match self.failures {
+            0 => false,
+            1..FAILURES_BEFORE_PROBING => failing >= MAX_CONNECTIONS * 3 / 4,
+            FAILURES_BEFORE_PROBING.. => failing >= MAX_CONNECTIONS / 2,
+        };
+        if is_resting || is_crowded_out || self.in_flight >= MAX_WAITING_CALLS {
+            return Err(if self.is_quota_full {
+                Failure::Refused(Refusal::Quota)
+            } else {
+                Failure::UNREACHABLE
+            });
+        }
+        self.probe_at = Some(now + PROBE_EVERY);
+        Ok(())
     }
 }
 
@@ -182,19 +205,7 @@ impl Gateway {
     pub fn check_worth_trying(&self, route: &Route) -> Result<(), Failure> {
         let (now, shelf) = (Instant::now(), self.state.shelves.of(&route.pair));
         let failing = lock(&self.state.shelves.failing).get(&route.peer).copied().unwrap_or(0);
-        let mut shelf = lock(&shelf.0);
-        let is_resting = shelf.failures >= FAILURES_BEFORE_PROBING && Some(now) < shelf.probe_at;
-        // A pair that has only begun to fail is likelier to be served, so the others cannot crowd it out.
-        let is_crowded_out = match shelf.failures {
-            0 => false,
-            1..FAILURES_BEFORE_PROBING => failing >= MAX_CONNECTIONS * 3 / 4,
-            FAILURES_BEFORE_PROBING.. => failing >= MAX_CONNECTIONS / 2,
-        };
-        if is_resting || is_crowded_out || shelf.in_flight >= MAX_WAITING_CALLS {
-            return Err(Failure::UNREACHABLE);
-        }
-        shelf.probe_at = Some(now + PROBE_EVERY);
-        Ok(())
+        lock(&shelf.0).admit(now, failing)
     }
 
     /// Keys that the peer has relayed, under the IDs that the slave will know.
@@ -308,5 +319,24 @@ impl Gateway {
             }
         });
         own
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// P3096.
+    #[test]
+    fn a_resting_pair_is_refused_for_a_full_quota_while_that_was_its_last_failure() {
+        let (mut shelf, now) = (Shelf::default(), Instant::now());
+        for failure in [Failure::Refused(Refusal::Quota), Failure::UNREACHABLE] {
+            for _ in 0..FAILURES_BEFORE_PROBING {
+                let _ = shelf.admit(now, 0);
+                shelf.in_flight += 1;
+                assert!(shelf.on_report(Err(failure.clone()), 1, 0).is_err());
+            }
+            assert_eq!(shelf.admit(now, 0), Err(failure));
+        }
     }
 }
