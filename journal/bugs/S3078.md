@@ -1,7 +1,5 @@
 # S3078: a recovered site cannot be retired, if its slave's recovery node was changed while a key waited
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the core's fixes. Also in 0.5.0. Run on 932ba464.
 
 **Promise broken.** REC8, and `docs/recovery.md`: after a recovery, evacuate the site and retire it.
@@ -16,6 +14,8 @@
 
 **Cause,** suspected from reading. Keepers still have the deposits of the earlier wrap. `check_no_key_is_within` (`departures/custody.rs`) tallies those by their own `heir`, which has not inherited, and so counts them as stranded. L3023's script passes, perhaps since its former heir still has the site's mask.
 
-**Fix.** A deposit should not count if a later wrap of the same key is inherited. Where the site `is_closed`, the recorders' deeds are the latest, so judge by those alone.
+**Fix.** Where the site's recorders have said all that it ever issued, only their deeds are judged. Otherwise deposits count as before.
 
-**Test.** `bugs/cases/s3078_former_wrap_holds_up_a_retirement.py`.
+**Cost.** None. A site that was not recovered, or whose recorder has lost its deeds, is still refused for an old deposit.
+
+**Test.** `a_deposit_of_an_earlier_wrap_strands_no_key_once_the_recorders_have_said_all`, in `crates/operator/cluster/src/departures/custody.rs`, fails without it. The tester's script held on real processes, which confirms the cause.

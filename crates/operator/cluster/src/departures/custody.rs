@@ -80,6 +80,14 @@ impl Answers {
         quorum::could_hide_successor(&Vec::from_iter(machines.iter().map(|it| it.node)), memory)
     }
 
+    /// How many keys within the site at least no heir has. Keepers may still have the deposits of a key's earlier wraps, so
+    /// recorders that have said all are judged alone.
+    fn stranded(&self, site: NodeId) -> Option<u64> {
+        let is_closed = self.is_closed(site);
+        let own = self.keys_within().filter(|(it, _)| it.source == site && (it.is_recorded || !is_closed));
+        own.filter(|it| !self.is_inherited(it)).map(|(_, tally)| tally.count).max()
+    }
+
     fn is_inherited(&self, (kind, tally): &(Entrusted, Tally)) -> bool {
         let covers = |it: &Recovery| it.node == kind.source && it.ceiling > tally.highest_serial;
         kind.heir.and_then(|heir| self.of_active(heir)).is_some_and(|it| it.inherited.iter().any(covers))
@@ -146,8 +154,7 @@ impl Departure {
     fn check_no_key_is_within(&self, deployment: &Deployment, answers: &Answers) -> Result<Vec<NodeId>> {
         const REMEDY: &str = "Start or `replace` it, and keep it until they are finished or expire";
         let (node, map) = (self.machine.node, &self.former.map);
-        let stranded = answers.keys_within().filter(|it| it.0.source == node && !answers.is_inherited(it));
-        if let Some(count) = stranded.map(|(_, tally)| tally.count).max() {
+        if let Some(count) = answers.stranded(node) {
             bail!("only it can give out {count} or more keys between its own applications. {REMEDY}");
         }
         if answers.is_closed(node) {
@@ -250,5 +257,30 @@ impl Operator {
     pub(super) async fn is_admitted(&self, node: NodeId) -> bool {
         let machine = self.status(node).await.map(|report| report.status.machine);
         machine.is_ok_and(|it| it.role == Role::Active && !it.awaits_admission)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S3078.
+    #[test]
+    fn a_deposit_of_an_earlier_wrap_strands_no_key_once_the_recorders_have_said_all() {
+        let [site, first, second] = [0, 1, 2].map(NodeId);
+        let (recorders, view) = (vec![MachineId::first(second)], Default::default());
+        let recovery = Recovery { node: site, up_to: 1, ceiling: 10, recorders, witnesses: Vec::new(), view };
+        let deed = |is_recorded, heir| {
+            let kind = Entrusted { source: site, is_within: true, is_recorded, keepers: Vec::new(), heir };
+            (kind, Tally { count: 1, highest_serial: 5 })
+        };
+        let stranded = |latest_heir, closed| {
+            let deeds = vec![deed(false, Some(first)), deed(true, latest_heir)];
+            let custody = Custody { deeds, inherited: vec![recovery.clone()], closed, recorded: None };
+            Answers([(MachineId::first(second), (custody, true))].into()).stranded(site)
+        };
+        assert_eq!(stranded(Some(second), vec![recovery.clone()]), None);
+        assert_eq!(stranded(None, vec![recovery.clone()]), Some(1));
+        assert_eq!(stranded(Some(second), Vec::new()), Some(1));
     }
 }
