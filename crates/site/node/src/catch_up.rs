@@ -94,12 +94,12 @@ impl CatchUp {
         Self { config, reconfigurer, engine, gate, fragments: Arc::default() }
     }
 
-    /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
-    /// The [`Gate`] stays shut while any of that is on its way.
+    /// Returns once the node has heard what it missed while it was down, has nobody to hear it from, or has waited long.
+    /// The [`Gate`] stays shut while any of that may be on its way.
     pub async fn start(self, callers: Callers, differing: mpsc::Receiver<MachineId>) {
         tokio::spawn(self.clone().answer(callers));
         tokio::spawn(self.clone().call(differing));
-        let _ = self.gate.subscribe().wait_for(|gate| !gate.is_starting()).await;
+        let _ = self.gate.subscribe().wait_for(|gate| !gate.shuts_port()).await;
     }
 
     async fn call(mut self, mut differing: mpsc::Receiver<MachineId>) {

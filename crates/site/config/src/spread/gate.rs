@@ -23,6 +23,8 @@ use crate::vouched::Vouched;
 pub(super) const START_LIMIT: Duration = Duration::from_secs(1);
 /// Those that started later may have it wait until this long after its own start.
 pub(super) const SHARED_START_LIMIT: Duration = Duration::from_secs(2);
+/// After this long its callers are refused by an answer, and no longer by a closed port.
+const PORT_LIMIT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -37,6 +39,7 @@ pub struct Gate {
     phase: Phase,
     started: Instant,
     started_unix_ms: u64,
+    is_past_port_limit: bool,
     /// When the last of the contacts that are starting too will have heard its own.
     contacts_start_until: Instant,
     /// The contacts that have spoken since the start.
@@ -60,6 +63,7 @@ impl Gate {
             phase: Phase::Starting,
             started,
             started_unix_ms,
+            is_past_port_limit: false,
             contacts_start_until: started,
             heard: BTreeSet::new(),
             hearsay: Hearsay::default(),
@@ -69,6 +73,10 @@ impl Gate {
 
     pub fn is_starting(&self) -> bool {
         self.phase == Phase::Starting
+    }
+
+    pub fn shuts_port(&self) -> bool {
+        self.is_starting() && !self.is_past_port_limit
     }
 
     pub fn is_open(&self, held: &Editions) -> bool {
@@ -149,8 +157,13 @@ impl Gate {
     pub fn review(&mut self, now: Instant, held: &Editions, has_compared_with_all: bool) -> Option<Instant> {
         let own_limit = if has_compared_with_all { now } else { self.started + START_LIMIT };
         let start_ends = own_limit.max(self.contacts_start_until);
+        self.is_past_port_limit = now >= self.started + PORT_LIMIT;
         if self.is_starting() && now < start_ends {
-            return Some(start_ends);
+            return Some(if self.shuts_port() {
+                start_ends.min(self.started + PORT_LIMIT)
+            } else {
+                start_ends
+            });
         }
         if self.phase != Phase::Serving {
             self.phase = if self.awaits_any(held) { Phase::Held } else { Phase::Serving };
@@ -209,16 +222,18 @@ mod tests {
         }
     }
 
-    /// The audit allows 2 s for that, and for starting the process too.
+    /// S2426. The audit allows 2 s for that, and for starting the process too.
     #[test]
-    fn the_last_machines_of_a_blackout_would_not_keep_the_first_ones_port_shut_for_two_seconds() {
+    fn the_last_machines_of_a_blackout_do_not_keep_the_first_ones_port_shut_for_two_seconds() {
         let (first, held, contact) = (Instant::now(), Editions::default(), Some(MachineId::first(NodeId(0))));
         let mut gate = Gate::new(first, 0);
         for started in [1, 2].map(|place| first + place * START_LIMIT * 2 / 3) {
             gate.review(started, &held, false);
             gate.hear(started, &held, contact, &Gate::new(started, 0).word(started, &held));
         }
-        gate.review(first + Duration::from_millis(1990), &held, true);
-        keybraid_bugs::open_bug("S2426", "still shut", || assert!(!gate.is_starting(), "it is still shut"));
+        let next = gate.review(first + Duration::from_millis(1400), &held, true).unwrap();
+        assert!(gate.shuts_port() && next <= first + Duration::from_millis(1500));
+        assert_eq!(gate.review(next, &held, true), Some(first + SHARED_START_LIMIT));
+        assert!(!gate.shuts_port() && !gate.is_open(&held));
     }
 }
