@@ -9,7 +9,7 @@ from pathlib import Path
 from bugs.rig import Faults, bug, deploy, small, stage
 
 
-@bug("S2421", "by-timing", "sets freed pages aside", seconds=10)
+@bug("S2421", "fixed", seconds=10, root=True)
 def without_the_packages_setting(control: bool) -> Faults:
     """The control has the package's setting. It cannot be staged where memory may not be locked."""
     with deploy(small()) as net:

@@ -3,7 +3,7 @@
 **Problem.** Active machines [gained 0.1 to 0.2 MB a second](engine-work.md#memory) under a steady load.
 
 **Outcome.** That was the links' reserves filling, and it stops when they are full. A slower creep lay beneath it, in the allocator, wherever memory is [locked](keys-in-an-hsm.md#locked-memory).
-`MALLOC_CONF=dirty_decay_ms:0` removes most of that, for 3% to 9% of the peak rate. The package's unit and the container's image set it. **A node that is started otherwise, and may lock its memory, still creeps.**
+`MALLOC_CONF=dirty_decay_ms:0` removes most of that, for 3% to 9% of the peak rate. A node that has locked its memory makes that setting itself.
 
 ## How it was found
 
@@ -37,5 +37,5 @@ At 1,000 a second, from 181 to 814 s, the source gained 7.8 MB as it was and 1.0
 With 0, each freed extent costs a call of `madvise` that fails. In pairs of 6 s that ran at once, `four-cores` gave 0.91 to 0.97 of the rate, or 0.94 to 1.00 with standbys and tokens, and `large-keys` 0.86 and 0.88.
 The host starved four of those five rounds. The quiet one gave 0.94 and 1.00.
 
-0 is the better choice for a node whose memory is locked, since the creep showed no end and locked memory cannot be swapped out. [A patch](../unfinished/creeping-memory.patch) sets it there, but came too late for the release's tests. The proxy and the tunnel agent were not measured.
-Extent hooks that skip the failing call should win the rate back, and a short delay might. Neither was tried. No run lasted an hour, and no test covers this.
+0 is the better choice for a node whose memory is locked, since the creep showed no end and locked memory cannot be swapped out. The proxy and the tunnel agent were not measured.
+Extent hooks that skip the failing call should win the rate back, and a short delay might. Neither was tried. No run lasted an hour.
