@@ -155,8 +155,9 @@ fn so_do_runs_of_a_few_seconds() {
     }
 }
 
+/// S2423.
 #[test]
-fn a_retry_would_get_a_key_that_had_outlived_two_masks_when_its_node_lost_its_disk() {
+fn a_retry_gets_a_key_that_had_outlived_two_masks_when_its_node_lost_its_disk() {
     let is_served = |renewals: Epoch| {
         let (mut net, call) = (Net::warm(), Pair::a_to_b().with(|it| it.retry = Some([1; 16])));
         hurry(&mut net);
@@ -171,6 +172,5 @@ fn a_retry_would_get_a_key_that_had_outlived_two_masks_when_its_node_lost_its_di
         })
     };
     assert!(is_served(0));
-    let is_served = is_served(3);
-    keybraid_bugs::open_bug("S2423", "refused for 30 s", || assert!(is_served, "it was refused for 30 s"));
+    assert!(is_served(3), "it was refused for 30 s");
 }
