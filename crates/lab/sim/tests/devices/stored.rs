@@ -237,10 +237,15 @@ fn a_slow_far_device_with_a_backlog_gives_the_links_rate() {
     let mut net = Net::cold_on(&[(A, R1, 2.0)]);
     let habits = net.world().device_habits(0);
     (habits.large_store_bytes, habits.far_time_per_byte) = (Some(1 << 20), 120_000 / 32);
-    net.world().load_devices(0, 5000 * 32);
+    habits.slow_draw_bytes = Some(1024);
+    net.world().load_devices(0, 20_000 * 32);
     net.wait(70 * SECOND);
     let before = net.link(A, R1).intake_bytes;
-    net.wait(600 * SECOND);
+    let (until, pair) = (net.now() + 600 * SECOND, Pair::new(0, A, R1).with(|it| it.count = 8));
+    while net.now() < until {
+        let _ = net.try_rekey(&pair);
+        net.wait(SECOND);
+    }
     let share = (net.link(A, R1).intake_bytes - before) * 100 / (600 * 250);
     assert!(share >= 90, "the link kept {share}% of its rate");
 }
