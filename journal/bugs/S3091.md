@@ -1,7 +1,5 @@
 # S3091: a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the fixes of backlogs and quotas.
 
 **Promise.** `docs/api.md#limits`: a pair that gets `quota` has one call served every 10 s. SVC33. It is another case of S2595. A peer's call may have 1,024 keys.
@@ -16,6 +14,8 @@
 
 **Cause** (read; the counts fit). `take_in` (`crates/site/gateway/src/import.rs`) makes one call to the core for each size and each 128 keys. The first takes the overdraft, the second is refused, and so is the whole call. By reading, a peer that repeats the same call gets through after one turn for each part: 80 s for 1,024 keys.
 
-**Fix.** Let the overdraft cover a peer's whole call, and count all its keys in the pause that follows.
+**Fix.** A gateway marks each later part of a peer's call, and such a part shares an overdraft that its pair drew within the last 2 s. All its keys count in the pause that follows.
 
-**Test.** `bugs/cases/s3091_large_batch_never_overdraws.py`.
+**Cost.** One turn can take 1,024 keys, where it took 128. A request has one more field, which release 0.5.0 ignores.
+
+**Test.** `an_overdraft_covers_every_part_of_a_peers_call_and_no_part_opens_one`, in `crates/lab/sim/tests/scripted/delivery/quota.rs`, fails without it. Both of the tester's scripts held on real processes.

@@ -114,12 +114,13 @@ pub trait Host: Send + Sync {
     /// Whether a certificate that once passed a handshake is that machine's now.
     fn is_machine(&self, server: &Identity, machine: &Machine) -> bool;
 
-    /// New keys, as the foreign master.
+    /// New keys, as the foreign master. A peer's call may take several, and all but the first are continued.
     fn issue(
         self: Arc<Self>,
         pair: Pair,
         count: u32,
         key_bytes: u32,
+        is_continued: bool,
     ) -> BoxFuture<'static, Result<Vec<(Uuid, Secret)>, Failure>>;
 
     /// As the foreign slave. With `may_repeat`, the same call gets them again.

@@ -107,8 +107,9 @@ impl Gateway {
         offers.retain(|offer| !known.contains(&offer.id));
         offers.sort_by_key(|offer| offer.key.len());
         let sizes = offers.chunk_by(|a, b| a.key.len() == b.key.len());
-        for alike in Vec::from_iter(sizes.flat_map(|alike| alike.chunks(MAX_KEYS_PER_REQUEST as usize))) {
-            rows.extend(self.hide(route, alike, &prints).await?);
+        let parts = Vec::from_iter(sizes.flat_map(|alike| alike.chunks(MAX_KEYS_PER_REQUEST as usize)));
+        for (place, alike) in parts.into_iter().enumerate() {
+            rows.extend(self.hide(route, alike, &prints, place > 0).await?);
         }
         Ok(Intake { rows, prints })
     }
@@ -126,11 +127,17 @@ impl Gateway {
     }
 
     /// For one call to the core.
-    async fn hide(&self, route: &Route, offers: &[Offer], prints: &Prints) -> Result<Vec<Row>, Failure> {
+    async fn hide(
+        &self,
+        route: &Route,
+        offers: &[Offer],
+        prints: &Prints,
+        is_continued: bool,
+    ) -> Result<Vec<Row>, Failure> {
         let expires_unix_s = now_unix_s().saturating_add_unsigned(route.key_lifetime_s);
         let (count, key_bytes) = (offers.len() as u32, offers[0].key.len() as u32);
         let (vetting, issue) = (self.vet(route, offers, prints), || {
-            self.host.clone().issue(route.pair.clone(), count, key_bytes)
+            self.host.clone().issue(route.pair.clone(), count, key_bytes, is_continued)
         });
         // Side by side is quicker by a commit, but a peer's retries must not use up key for as long as a doubt lasts.
         let (vetting, pads) = match self.state.imports.is_in_doubt.load(Relaxed) {

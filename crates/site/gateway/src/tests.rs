@@ -77,7 +77,7 @@ impl Host for Core {
     fn is_machine(&self, _: &keybraid_tls::Identity, _: &Machine) -> bool {
         unreachable!()
     }
-    fn issue(self: Arc<Self>, _: Pair, _: u32, _: u32) -> Keys {
+    fn issue(self: Arc<Self>, _: Pair, _: u32, _: u32, _: bool) -> Keys {
         unreachable!()
     }
     fn collect(self: Arc<Self>, _: Pair, _: Vec<Uuid>, _: bool) -> Keys {

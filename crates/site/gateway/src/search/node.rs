@@ -190,7 +190,13 @@ impl Host for Run {
         unreachable!("calls go by the wire")
     }
 
-    fn issue(self: Arc<Self>, pair: Pair, count: u32, _: u32) -> BoxFuture<'static, Result<Keys, Failure>> {
+    fn issue(
+        self: Arc<Self>,
+        pair: Pair,
+        count: u32,
+        _: u32,
+        _: bool,
+    ) -> BoxFuture<'static, Result<Keys, Failure>> {
         let issue = move |core: &mut Core| match core.refuses_pads {
             true => Err(Failure::Refused(Refusal::Quota)),
             false => Ok(core.issue(&pair, count, None)),

@@ -40,7 +40,7 @@ async fn answer(
         Action::EncKeys(wanted) => {
             extensions = wanted.unknown;
             let shielded = wanted.mandatory.contains(&extension::SHIELDED);
-            Ask::NewKeys { count: wanted.count, key_bytes: wanted.key_bytes, shielded }
+            Ask::NewKeys { count: wanted.count, key_bytes: wanted.key_bytes, shielded, is_continued: false }
         }
         Action::DecKeys(ids) => Ask::Collect(ids.into_iter().map(KeyId).collect()),
     };

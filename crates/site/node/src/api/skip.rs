@@ -44,7 +44,7 @@ async fn answer(
         Request::Capabilities => return Ok(capabilities(&caller, keys.peers(&caller))),
         Request::Entropy { bytes } => return entropy(bytes),
         Request::NewKey { remote, bytes } => {
-            (remote, Ask::NewKeys { count: 1, key_bytes: bytes, shielded: false })
+            (remote, Ask::NewKeys { count: 1, key_bytes: bytes, shielded: false, is_continued: false })
         }
         Request::Collect { remote, id } => (remote, Ask::Collect(vec![id])),
     };

@@ -36,6 +36,9 @@ pub enum Ask {
         count: u32,
         key_bytes: u32,
         shielded: bool,
+        /// As in [`IssueRequest`](keybraid_core::IssueRequest).
+        #[serde(skip)]
+        is_continued: bool,
     },
     /// Distinct IDs.
     Collect(Vec<KeyId>),
@@ -81,7 +84,7 @@ impl Call {
         self.retry.as_ref()?;
         match &self.ask {
             Ask::Supply => None,
-            Ask::NewKeys { count, key_bytes, shielded } => {
+            Ask::NewKeys { count, key_bytes, shielded, .. } => {
                 let terms = if *shielded { "\"keybraid_shielded\"" } else { "" };
                 self.digest(&format!("{count} of {key_bytes} [{terms}]"))
             }

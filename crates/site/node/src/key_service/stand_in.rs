@@ -161,10 +161,16 @@ impl Host for KeyService {
         )
     }
 
-    fn issue(self: Arc<Self>, pair: Pair, count: u32, key_bytes: u32) -> BoxFuture<'static, Keys> {
+    fn issue(
+        self: Arc<Self>,
+        pair: Pair,
+        count: u32,
+        key_bytes: u32,
+        is_continued: bool,
+    ) -> BoxFuture<'static, Keys> {
         Box::pin(self.stand_in(
             [pair.master, pair.slave],
-            Ask::NewKeys { count, key_bytes, shielded: false },
+            Ask::NewKeys { count, key_bytes, shielded: false, is_continued },
             false,
         ))
     }

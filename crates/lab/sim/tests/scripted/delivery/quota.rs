@@ -379,6 +379,21 @@ fn a_full_quota_lets_a_batch_through_every_ten_seconds_and_its_collection_ends_t
     }
 }
 
+/// S3091.
+#[test]
+fn an_overdraft_covers_every_part_of_a_peers_call_and_no_part_opens_one() {
+    let (mut net, pair) = (with_quota(6), to_slave(0, B, 3));
+    let part = pair.clone().with(|it| it.is_continued = true);
+    (0..2).for_each(|_| _ = net.ask(&pair).unwrap());
+    assert_eq!(refusal(&net.ask(&part)), Some(Refusal::Quota));
+    net.wait(11 * SECOND);
+    net.ask(&pair).unwrap();
+    (0..7).for_each(|_| _ = net.ask(&part).unwrap());
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Quota));
+    net.wait(3 * SECOND);
+    assert_eq!(refusal(&net.ask(&part)), Some(Refusal::Quota));
+}
+
 /// S2595.
 #[test]
 fn keys_that_fill_a_masters_bound_stop_no_pair_once_a_later_one_is_collected() {

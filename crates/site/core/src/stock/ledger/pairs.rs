@@ -149,9 +149,12 @@ impl Pair {
         }
     }
 
-    fn may_overdraw(&self, env: &Env, master: &Master, count: u32) -> bool {
+    fn may_overdraw(&self, env: &Env, master: &Master, request: &IssueRequest) -> bool {
+        if request.is_continued && self.others.as_ref().is_some_and(|it| it.overdraft.is_open(env.now)) {
+            return true;
+        }
         let (limits, refused) = (&env.config.limits, self.others.as_ref().filter(|it| it.refused.is_some()));
-        count <= limits.quota_keys
+        request.count <= limits.quota_keys
             && refused.is_some_and(|it| it.overdraft.is_due(env.now, limits, self.awaited.len(), master))
     }
 
@@ -195,7 +198,7 @@ impl Pairs {
             None => !Pair::default().has_room(env, masters_keys, request.count),
             Some(pair) => {
                 !pair.has_room(env, masters_keys, request.count)
-                    && !pair.may_overdraw(env, &self.masters[&request.master], request.count)
+                    && !pair.may_overdraw(env, &self.masters[&request.master], request)
             }
         }
     }
@@ -211,7 +214,7 @@ impl Pairs {
         }
         if !pair.has_room(env, || self.masters[&request.master].keys, request.count) {
             let last_issued = pair.last_issued;
-            pair.others().overdraft.on_drawn(env.now, last_issued, request.count);
+            pair.others().overdraft.on_drawn(env.now, last_issued, request.count, request.is_continued);
         }
     }
 

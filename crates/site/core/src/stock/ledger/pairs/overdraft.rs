@@ -12,6 +12,8 @@ use crate::{KeyId, Limits, Micros, SECOND};
 
 /// How long a pair is refused before it may overdraw, and again after each time.
 pub const PAUSE: Micros = 10 * SECOND;
+/// The parts of a peer's call follow each other within this long.
+const PARTS_WITHIN: Micros = 2 * SECOND;
 /// A smaller quota counts as this in the limits on overdrawing, or a few minutes' outage would reach them.
 const LEAST_QUOTA: u64 = 1024;
 /// A pair that awaits this many quotas overdraws by only as many more in each lifetime.
@@ -37,8 +39,14 @@ impl Overdraft {
         now >= self.refused_since + PAUSE && self.last.is_none_or(has_rested)
     }
 
-    pub fn on_drawn(&mut self, now: Micros, last_issued: KeyId, count: u32) {
-        self.last = Some((now, count));
+    /// Whether the call that last overdrew may have further parts.
+    pub fn is_open(&self, now: Micros) -> bool {
+        self.last.is_some_and(|(at, _)| now < at + PARTS_WITHIN)
+    }
+
+    pub fn on_drawn(&mut self, now: Micros, last_issued: KeyId, count: u32, is_continued: bool) {
+        let earlier = self.last.filter(|_| is_continued && self.is_open(now)).map_or(0, |(_, keys)| keys);
+        self.last = Some((now, earlier.saturating_add(count)));
         self.after.get_or_insert(last_issued);
     }
 
