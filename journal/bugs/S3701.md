@@ -1,7 +1,5 @@
 # S3701: after a lost disk, a site serves nobody until its recorder has sent the deeds of every waiting key
 
-**Known issue.** On a line of 10 Mbit/s that takes about 13 s for each 100,000 waiting keys.
-
 **Found by** a model testing the system's limits, on 1be23e1e. Release 0.5.0 has it too.
 
 **Promise.** SVC34 and SVC33, that a pair is served again 10 s after an empty disk, and all within 30 s. Also B11. The fix of [S560](S560.md) said that a larger backlog takes longer, but no known issue or page of the manual gives a time.
@@ -23,6 +21,8 @@
 
 **Cause** (read). `Recall::is_done` (`core/src/machine/replication/recorder/recall.rs`) lets a run propose a view only once every recorder has given its last page. So the node has no role until it has all deeds, although a new call with no token needs none of them. The pages fill the line, so fetching them faster would not help.
 
-**A fix to try.** Seal the recorder with the first page, take the role then, and fetch the rest as background work. Until that ends, refuse only calls with a token and calls for keys within the node.
+**Fix.** After a second of fetching, the recorder sends [digests of the tokens](../decisions/serving-before-the-deeds.md) in place of the deeds of keys for other nodes. The site then serves, and fetches those deeds in small pages. Only a call whose token has such a digest waits for them. [S3760](S3760.md) is what is left.
 
-**Test.** `bugs/cases/s3701_backlog_stops_a_site_after_a_lost_disk.py`. It scales the line and the backlog down to a fifth.
+**Cost.** A retry waits a little longer than before. If the recorder dies meanwhile, those retries wait until it is back, retired or given up. Two messages have new fields, which release 0.5.0 ignores.
+
+**Tests.** Both in `crates/lab/sim/tests/scripted/backlogs/lost_disks.rs` fail without it. The tester's script was served after 3.2 s on real processes.

@@ -1,7 +1,5 @@
 # S3705: a lost site's backlog holds up every call with a token at its recovery node
 
-**Known issue.** On a line of 10 Mbit/s the wait is about 10 s for each 100,000 keys that waited under tokens, and longer for keys within the site. Calls with no token are served meanwhile.
-
 **Found by** a model testing the system's limits, on 1be23e1e. Release 0.5.0 has it too.
 
 **Promise.** REC1, that an application is served at its recovery node about 5 s after its home is lost. Also SVC33. Our clients send a token with every call. [S560](S560.md) foresaw this, but no known issue or page of the manual has it.
@@ -22,6 +20,8 @@ A retry waited as long, and then got its keys, which its slave could collect.
 
 **Cause** (read). `Bequests` (`core/src/machine/recovery/bequests.rs`) fetches all of the lost site's facts, a page at a time. Until the estate is whole, the node cannot tell that any token is new. [S3701](S3701.md) is the same at a node with an empty disk.
 
-**A fix to try.** Ask the lost site's recorders about the one token, as a master's new home asks its former ones, and fetch the rest as background work.
+**Fix.** If the fetch takes over 300 ms, the recovery node first asks each recorder for [digests of all its tokens](../decisions/serving-before-the-deeds.md). A token with no such digest is new. They count only from recorders that are whole.
 
-**Test.** `bugs/cases/s3705_backlog_holds_up_a_recovery.py`. It scales the line and the backlog down to a fifth.
+**Cost.** Retries and keys within the site wait for the digests too, which add a fortieth at most. It takes two new messages, so it works only after `finalise`. Retries still wait for every deed, as in [S3760](S3760.md).
+
+**Test.** `a_new_token_does_not_wait_for_a_lost_sites_backlog_and_a_retry_does`, in `crates/lab/sim/tests/scripted/recovery/backlogs.rs`, fails without it. The tester's script was served 5.3 s after the kill.

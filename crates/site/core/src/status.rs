@@ -89,10 +89,10 @@ pub struct MachineStatus {
     /// The witness that confirms the node's replies and keeps its facts, while no standby does.
     #[serde(default)]
     pub recorder: Option<NodeId>,
-    /// It only relays so far, and has yet to fetch any facts that its disk lacks.
+    /// It only relays so far, or has yet to fetch facts that its disk lacks.
     #[serde(default)]
     pub awaits_admission: bool,
-    /// This machine cannot lead until that recorder has answered.
+    /// This machine cannot lead, or answer some retries, until that recorder has answered.
     #[serde(default)]
     pub awaited_recorder: Option<NodeId>,
     /// How often this process has become the active one by a vote, a handover or an operator's word.

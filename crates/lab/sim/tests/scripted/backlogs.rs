@@ -1,6 +1,7 @@
 //! A run, or a master's next home, serves before it has fetched a backlog.
 
 mod bystanders;
+mod lost_disks;
 
 use keybraid_core::wire::{DepositMessage, Message, Packet, ReclaimMessage};
 use keybraid_core::{

@@ -1,5 +1,6 @@
 //! `A` is lost, and its applications go to `R4`.
 
+mod backlogs;
 pub mod estates;
 mod finished;
 mod heirlooms;

@@ -123,9 +123,15 @@ impl Machine {
             (RecorderMessage::Seal { question, needs: Some(run), .. }, _)
                 if run != port.run || recordings.puts_off_heir(port, from.machine.node, question.view) => {}
             // A copy of a node's sole machine must not hold up its original.
-            (RecorderMessage::Seal { question, since, disk_at, .. }, _) => {
+            (RecorderMessage::Seal { question, since, disk_at, most_bytes, may_leave_out, .. }, _) => {
                 match port.is_paired(from.machine.node) || peer_table.admits(port, from) {
-                    true => recordings.on_seal(port, from, question, [since, disk_at]),
+                    true => recordings.on_seal(
+                        port,
+                        from,
+                        question,
+                        [since, disk_at],
+                        (most_bytes, may_leave_out),
+                    ),
                     false => peer_table.defer(port.time(), from, bytes),
                 }
             }

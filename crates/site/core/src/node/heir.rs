@@ -9,7 +9,7 @@ use crate::journal::Record;
 use crate::masks::MaskName;
 use crate::names::Incarnation;
 use crate::view::register::Memos;
-use crate::wire::RunId;
+use crate::wire::{RunId, TokenDigests};
 use crate::{AlarmKind, AlarmSubject, NodeId, Now, Recovery};
 
 impl Node {
@@ -58,8 +58,9 @@ impl Node {
 
     /// After the loss of its disk and its recorder's, only keepers have some.
     pub(crate) fn has_every_deed(&self) -> bool {
-        self.stocks.common.ledger.reclaiming.has_all(&self.env)
-            || !matches!(self.env.tenure.memos(), Memos::Needed | Memos::EndedWithKeepersNeeded)
+        !self.lacks_deeds()
+            && (self.stocks.common.ledger.reclaiming.has_all(&self.env)
+                || !matches!(self.env.tenure.memos(), Memos::Needed | Memos::EndedWithKeepersNeeded))
     }
 
     /// Returns `None` if the record is damaged.
@@ -123,6 +124,13 @@ impl Node {
     /// Whether it has been given every fact.
     pub(crate) fn has_inherited(&self, recovery: &Recovery) -> bool {
         self.stocks.common.estates.is_whole(recovery)
+    }
+
+    /// The facts that it has yet to be given have no token but these.
+    pub(crate) fn on_surveyed(&mut self, recovery: &Recovery, digests: TokenDigests) {
+        self.stocks.common.estates.on_surveyed(recovery, digests);
+        self.service.news.of_this_node = true;
+        self.progress = true;
     }
 
     pub(crate) fn on_inherited(&mut self, recovery: &Recovery) {

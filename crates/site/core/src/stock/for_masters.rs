@@ -74,6 +74,9 @@ impl Stocks {
 
     fn look_up(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
+        if env.journal.unfetched.as_ref().is_some_and(|it| it.digests.may_have(&call.0)) {
+            return Replay::Wait(WaitingFor::Recovery);
+        }
         if let Some(inherited) = self.replay_inherited(env, request) {
             return inherited;
         }

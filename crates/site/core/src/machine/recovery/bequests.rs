@@ -7,12 +7,17 @@ use std::collections::BTreeMap;
 
 use serde_bytes::ByteBuf;
 
+use super::survey::Survey;
 use super::{News, send};
 use crate::machine::identity::peer_table::PeerTable;
 use crate::machine::port::Port;
+use crate::machine::replication::recorder::PageSize;
 use crate::repeating::repeat_page_at;
-use crate::wire::{Bequest, Incarnation, MachineMessage, RecoveryMessage, RunId};
-use crate::{MachineId, Micros, Node, NodeId, Recovery};
+use crate::wire::{AFTER_0_5, Bequest, Incarnation, MachineMessage, RecoveryMessage, RunId};
+use crate::{MILLISECOND, MachineId, Micros, Node, NodeId, Recovery};
+
+/// A fetch that goes on for longer after its first page has a [`Survey`] made first.
+const SURVEY_AFTER: Micros = 300 * MILLISECOND;
 
 /// A recorder, or the site.
 #[derive(Default)]
@@ -26,6 +31,7 @@ struct Giver {
     asked: Option<(Micros, Micros)>,
     /// Its last page took this long.
     took: Micros,
+    page: PageSize,
 }
 
 impl Giver {
@@ -42,6 +48,9 @@ struct Fetch {
     givers: Vec<Giver>,
     /// For each fact, the last of those to have it.
     given_by: BTreeMap<ByteBuf, usize>,
+    /// When the first page came that had another after it, and the last.
+    paged: Option<(Micros, Micros)>,
+    survey: Option<Survey>,
 }
 
 impl Fetch {
@@ -49,7 +58,14 @@ impl Fetch {
         let givers = recovery.recorders.iter().copied().map(Some).chain([None]);
         let givers =
             givers.map(|recorder| Giver { recorder, from: Some(ByteBuf::new()), ..Giver::default() });
-        Self { run, view: recovery.view, givers: givers.collect(), given_by: BTreeMap::new() }
+        Self {
+            run,
+            view: recovery.view,
+            givers: givers.collect(),
+            given_by: BTreeMap::new(),
+            paged: None,
+            survey: None,
+        }
     }
 
     fn is_whole(&self) -> bool {
@@ -82,16 +98,28 @@ impl Bequests {
                 port.wake = now;
                 continue;
             }
+            let is_slow = fetch.paged.is_some_and(|(first, last)| last >= first + SURVEY_AFTER);
+            if is_slow && is_heir && config.topology.allows(AFTER_0_5) {
+                let took = fetch.givers.iter().map(|it| it.took).max().unwrap_or(0);
+                fetch.survey.get_or_insert_with(|| Survey::new(recovery, took));
+            }
+            if let Some(digests) = fetch.survey.as_mut().and_then(|survey| survey.poll(port)) {
+                node.on_surveyed(recovery, digests);
+                port.wake = now;
+            }
             for giver in fetch.givers.iter_mut().filter(|it| is_heir || it.recorder.is_some()) {
                 let Some(from) = &giver.from else { continue };
                 if giver.recorder.is_some_and(|it| port.is_gone(it)) {
                     (giver.from, giver.is_in_doubt) = (None, true);
-                } else if giver
-                    .asked
-                    .is_none_or(|(since, last)| port.reached(repeat_page_at(since, last, giver.took)))
+                } else if !fetch.survey.as_ref().is_some_and(|it| it.is_asking(giver.recorder))
+                    && giver
+                        .asked
+                        .is_none_or(|(since, last)| port.reached(repeat_page_at(since, last, giver.took)))
                 {
-                    let question =
-                        RecoveryMessage::AskFacts(Bequest { node: recovery.node, view, from: from.clone() });
+                    let question = RecoveryMessage::AskFacts(
+                        Bequest { node: recovery.node, view, from: from.clone() },
+                        giver.page.bytes,
+                    );
                     match giver.recorder {
                         Some(recorder) => send(port, recorder, None, question),
                         None => {
@@ -117,11 +145,19 @@ impl Bequests {
         })
     }
 
+    pub fn on_digests(&mut self, port: &Port, from: MachineId, answer: RecoveryMessage) {
+        if let RecoveryMessage::Digests { question, .. } = &answer
+            && let Some(survey) = self.0.get_mut(&question.node).and_then(|fetch| fetch.survey.as_mut())
+        {
+            survey.on_answer(port, from, answer);
+        }
+    }
+
     pub fn on_answer(&mut self, port: &Port, node: &mut Node, from: MachineId, answer: RecoveryMessage) {
         let RecoveryMessage::Bequeathed { question, facts, rest, is_whole } = answer else { return };
         let fetch =
             self.0.get_mut(&question.node).filter(|it| (it.run, it.view) == (node.run(), question.view));
-        let Some(Fetch { givers, given_by, .. }) = fetch else { return };
+        let Some(Fetch { givers, given_by, paged, .. }) = fetch else { return };
         let was_asked = |(_, giver): &(usize, &mut Giver)| {
             giver.recorder.map_or(from.node == question.node, |it| it == from)
                 && giver.from.as_ref() == Some(&question.from)
@@ -133,8 +169,12 @@ impl Bequests {
                 given_by.insert(name, rank);
             }
         }
+        if rest.is_some() {
+            *paged = Some((paged.map_or(port.time(), |(first, _)| first), port.time()));
+        }
         giver.is_in_doubt |= !is_whole;
         giver.took = giver.asked.map_or(0, |(since, _)| port.time() - since);
+        giver.asked.inspect(|_| giver.page.on_page(giver.took));
         (giver.from, giver.asked) = (rest.filter(|rest| *rest != question.from), None);
     }
 }

@@ -9,17 +9,20 @@
 //! | [`News`] | Every machine's. It learns of recoveries, and turns them into moves. |
 //! | [`MaskSender`] | The site's. It sends its recovery nodes the masks of their wraps. |
 //! | [`Bequests`] | A recovery node's. It fetches the site's facts from its recorders. |
+//! | [`survey`] | Also a recovery node's. It first fetches digests of their tokens, if there are many. |
 //! | [`Tokens`] | Any home's. It fetches the tokens of its masters' earlier stays. |
 
 mod bequests;
 mod masks;
 mod news;
+mod survey;
 mod tokens;
 mod watches;
 
 use bequests::Bequests;
 use masks::MaskSender;
 use news::News;
+pub(super) use survey::digests_for;
 use tokens::Tokens;
 use watches::Watches;
 

@@ -22,10 +22,12 @@ use crate::names::Incarnation;
 use crate::planted::{self, Bug};
 use crate::stock::ledger::Wraps;
 use crate::stock::local::keepers::PADS;
-use crate::wire::{Deed, KeyClaim, Place};
+use crate::wire::{Deed, KeyClaim, Place, TokenDigests};
 use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revocations, Revoked, SECOND, Secret, StockId};
 
 const DEEDS_PER_STEP: usize = 4096;
+/// The questions about so many take 14 ms of a line of 10 Mbit/s, which calls share.
+const REVIEWED_PER_TICK: usize = 512;
 /// How long after one pass the holders are again asked for the fate of every key.
 const REVIEW_AFTER: Micros = 30 * SECOND;
 
@@ -47,6 +49,8 @@ pub(crate) struct Estates {
     doubted: BTreeSet<KeyId>,
     /// The last recovery of each node whose deeds are all here.
     whole_up_to: BTreeMap<NodeId, u64>,
+    /// For each whose deeds are on their way, the view that its recovery ended and all of their tokens.
+    surveyed: BTreeMap<NodeId, (Incarnation, TokenDigests)>,
     /// Each home's latest view and its masks, the newest last, each with the name of the mask that it is drawn from.
     masks: BTreeMap<NodeId, (Incarnation, Vec<(MaskName, Mixer)>)>,
     masks_stored: Option<Pending>,
@@ -191,6 +195,17 @@ impl Estates {
 
     pub fn on_whole(&mut self, recovery: &Recovery) {
         self.whole_up_to.insert(recovery.node, recovery.up_to);
+        self.surveyed.remove(&recovery.node);
+    }
+
+    pub fn on_surveyed(&mut self, recovery: &Recovery, digests: TokenDigests) {
+        self.surveyed.insert(recovery.node, (recovery.view, digests));
+    }
+
+    /// Whether a deed with this token may yet come.
+    pub fn may_lack(&self, recovery: &Recovery, token: &RetryToken) -> bool {
+        let surveyed = self.surveyed.get(&recovery.node).filter(|(view, _)| *view == recovery.view);
+        !self.is_whole(recovery) && surveyed.is_none_or(|(_, digests)| digests.may_have(token))
     }
 
     /// One record has what each of two nodes has inherited: how far that one's estate is whole here, and the last of this
@@ -326,6 +341,11 @@ impl Estates {
         self.doubted.insert(untagged);
     }
 
+    /// Whether a pass has steps left.
+    pub fn is_reviewing(&self) -> bool {
+        self.review.1 != KeyId::default()
+    }
+
     /// The next keys whose fates are to be asked.
     pub fn due_for_review(&mut self, env: &Env) -> BTreeSet<KeyId> {
         let now = env.now;
@@ -337,7 +357,7 @@ impl Estates {
             return due;
         }
         let mut rest = self.deeds.range(from..);
-        let step = rest.by_ref().take(DEEDS_PER_STEP).filter(|(_, (_, deed))| !deed.has_ended());
+        let step = rest.by_ref().take(REVIEWED_PER_TICK).filter(|(_, (_, deed))| !deed.has_ended());
         due.extend(step.map(|(id, _)| *id));
         self.review = rest.next().map_or((now + REVIEW_AFTER, KeyId::default()), |(id, _)| (now, *id));
         due

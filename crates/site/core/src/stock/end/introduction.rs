@@ -24,6 +24,7 @@ impl End {
         let is_blank = hello.secrets.is_empty()
             && !cx.common.ledger.accounts.holds_keys(shared.id)
             && !cx.common.ledger.parked.has_any_of(shared.id)
+            && cx.env.journal.unfetched.is_none()
             && !cx.env.tenure.disk_may_be_old();
         if is_blank
             && shared.is_far(cx.env.now)

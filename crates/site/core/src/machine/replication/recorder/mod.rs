@@ -8,14 +8,18 @@
 //! | [`Session`] | An active run's side, with the witness of its [choice](crate::machine::roles::choice) |
 //! | [`Route`](route::Route) | Whether that session's entries go through the standby |
 //! | [`Recall`] | A successor's side: it seals the recorder, and fetches what its own disk lacks |
+//! | [`Deferred`](deferred::Deferred) | What it leaves of that until its node serves |
 
+mod deferred;
 mod deliveries;
 mod fact;
+mod page_size;
 mod recall;
 mod recordings;
 mod route;
 mod session;
 
+pub(in crate::machine) use page_size::PageSize;
 pub(in crate::machine) use recall::Recall;
 pub(in crate::machine) use recordings::{Page, Period, Recordings};
 pub(in crate::machine) use session::Session;
@@ -29,6 +33,8 @@ use crate::wire::{MachineMessage, RecorderMessage};
 const PART_BYTES: usize = 8 << 10;
 /// A backlog goes in pages of this size after its first part, since each takes a round trip.
 const PAGE_BYTES: usize = 64 << 10;
+/// An answer that has digests in place of deeds covers up to so many pages.
+pub(in crate::machine) const PAGES_PER_DIGESTS: usize = 8;
 
 fn send(port: &mut Port, to: MachineId, line: Option<u64>, message: RecorderMessage) {
     port.send(to, line, MachineMessage::Recorder(message.into()));
