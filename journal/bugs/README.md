@@ -104,25 +104,25 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K2146](K2146.md): after a lost disk, read keys beyond a stock's newest 2,048 stayed stored until they expired
 - [K2322](K2322.md): after two moves, a collected key can stay stored at its slave's former home
 - [K2401](K2401.md): a key that was dropped while it was being sent again was later shipped with no bytes
-- [K2403](K2403.md) (**open**): after a lost disk, a key gets the longest lifetime of any key between the same two nodes
+- [K2403](K2403.md): after a lost disk, a key got the longest lifetime of any key between the same two nodes
 - [K2404](K2404.md): a peer's key that comes to both of a gateway's machines at once can be collected under two tokens
 - [K2406](K2406.md): a key that had been read came again, marked
 - [K2407](K2407.md): a single-path key loses its mark if its pair's terms narrow, its source loses its disk and its destination's goes back
 - [K2409](K2409.md): nine fixes did not hold while 0.4.0 ran beside 0.5.0
-- [K2441](K2441.md) (**open**): each restart of the master's node starts a key's lifetime again
+- [K2441](K2441.md): each restart of the master's node started a key's lifetime again
 - [K2443](K2443.md) (**limit**): key is used twice after a false `thaw`, or once snapshots of running processes are resumed
 - [K2445](K2445.md) (**open**): the directory keeps each mask in the clear although the machines use an HSM
-- [K2450](K2450.md) (**open**): a crash can put off the erasure of a read key by more than 10 s
+- [K2450](K2450.md): a crash could put off the erasure of a read key by 24 s
 - [K2451](K2451.md) (**open**): a key that its slave has read and closed on stays on both disks, and he can fetch it again
 - [K2503](K2503.md): `revoke` does not erase uncollected keys within a lost site
 - [K2530](K2530.md): after the master's node loses its disk, its waiting keys live ten minutes longer than `key_lifetime_s`
-- [K2531](K2531.md) (**open**): a restart undoes a lower `key_lifetime_s` for keys that were issued under it
-- [K2532](K2532.md) (**open**): one late collection and one orderly restart start the minute again for all newer keys that were read under a token
+- [K2531](K2531.md): a restart undid a lower `key_lifetime_s` for keys that were issued under it
+- [K2532](K2532.md): one late collection and one orderly restart started the minute again for all newer keys that were read under a token
 - [K2567](K2567.md): a reload that lowers the proxy's `max_age_s` does not bind the key in force
 - [K2651](K2651.md): a key outlives its lifetime by ten minutes once its master's node has lost its disk
 - [K2852](K2852.md): `revoke` does not erase keys that came back from a stopped copy
-- [K2853](K2853.md) (**open**): after a move, a new key from one master starts the minute again for another master's read keys
-- [K2857](K2857.md) (**open**): a move starts the minute again if the master's node is away for 30 s
+- [K2853](K2853.md): after a move, a new key from one master started the minute again for another master's read keys
+- [K2857](K2857.md): a move started the minute again if the master's node was away for 30 s
 - [K2871](K2871.md): 0.4.0's `finalise` skips the upgrade's steps, and a foreign slave gets one key under two IDs
 - [K2875](K2875.md): `storage-key` moves a key that was linked to another device into the bundle, without a word
 - [K3021](K3021.md): after two plain moves, a key that was read under a token is given to any other call
@@ -764,6 +764,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3781](W3781.md): a node that runs short of open files for a moment stays down, as after a failed sync
 - [W3782](W3782.md): a trail records a replacement that nobody made, after its machine's keys have changed
 - [W3783](W3783.md): a collector's exports report one old disk or crash anew, each time that a recorder's trail turns over
+- [W3786](W3786.md): on a release build, a finished key within a site is still recorded as `expired` after a lost disk
+- [W3787](W3787.md) (**open**): a full recorder drops later own entries while it keeps earlier ones
+- [W3821](W3821.md) (**open**): the log says that a standby is back when it has just fallen silent
 
 ## Replies that are lost
 
@@ -977,12 +980,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2417](S2417.md): one short stall of the standby, and then a kill, stops the site
 - [S2418](S2418.md): a cut that reaches the partner first stops the site, even before the machine dies
 - [S2420](S2420.md) (**open**): far past capacity, a site with a standby answers late or not at all
-- [S2421](S2421.md) (**open**): a node's locked memory grows without end, unless it has the package's setting for its allocator
+- [S2421](S2421.md): a node's locked memory grows without end, unless it has the package's setting for its allocator
 - [S2422](S2422.md): a site gave no key for 3.4 s although every witness had answered
-- [S2423](S2423.md) (**open**): a retry is refused for good if its key has outlived two masks, its slave has moved, and its node loses its disk
+- [S2423](S2423.md): a retry is refused for good if its key has outlived two masks, its slave has moved, and its node loses its disk
 - [S2424](S2424.md) (**open**): a pair gets no keys after the faults have ended
 - [S2425](S2425.md) (**open**): with a million waiting keys, a restart takes about 5 s and a hand-over 300 ms
-- [S2426](S2426.md) (**open**): after a blackout, a node can refuse connections for over 2 s
+- [S2426](S2426.md): after a blackout, a node can refuse connections for over 2 s
 - [S2453](S2453.md) (**open**): calls with new tokens can be refused for a whole key lifetime after a blackout, or after `--stopped`
 - [S2454](S2454.md) (**open**): a gateway refuses every peer's key while most keepers of its register are down
 - [S2560](S2560.md): one byte of TCP urgent data stalls a stream through the proxy, and is itself lost
@@ -1013,7 +1016,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3000](S3000.md): once a backlog has filled a site's recorders, its calls with tokens stop for good
 - [S3001](S3001.md) (**open**): a hub's backlog kills the relay that becomes its recorder
 - [S3002](S3002.md) (**open**): waiting keys fill a node's disk, and the manual's remedy does not start it again
-- [S3003](S3003.md) (**open**): short stalls keep a busy site from ever being covered, and each one lengthens the wait
+- [S3003](S3003.md): short stalls keep a busy site from ever being covered, and each one lengthens the wait
 - [S3041](S3041.md) (**open**): an IPsec tunnel that is taken out of the file drops its subnets' traffic until strongSwan is reloaded
 - [S3043](S3043.md): after another copy renews a node that is down, this copy can send that node no settings
 - [S3046](S3046.md): a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
@@ -1021,9 +1024,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3075](S3075.md): the new alarm `no-recovery` makes an upgraded machine unreadable to 0.5.0's commands, and the roll never ends
 - [S3076](S3076.md): `evacuate --stopped` stops a recovered master's tokens for an hour, although its recovery node has them all
 - [S3077](S3077.md): a recorder that was replaced while it was down puts a stopped home's tokens in doubt for an hour
-- [S3078](S3078.md) (**open**): a recovered site cannot be retired, if its slave's recovery node was changed while a key waited
+- [S3078](S3078.md): a recovered site cannot be retired, if its slave's recovery node was changed while a key waited
 - [S3090](S3090.md): a standby that is stopped during its copy cannot go back to 0.5.0, which exits with "stored record is damaged"
-- [S3091](S3091.md) (**open**): a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
+- [S3091](S3091.md): a full quota still stops a peer whose calls have over 128 keys, or keys of two sizes
 - [S3093](S3093.md): while a peer is silent, a master that sends tokens has no bound on its keys, which grow for a whole lifetime
 - [S3220](S3220.md) (**open**): after a lost disk, keys are sent again at no more than 40 kB a second
 - [S3221](S3221.md): a new home that loses its disk doubts tokens that its own recorder has
@@ -1031,12 +1034,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3593](S3593.md) (**open**): after every node is restored, a shielded pair that asks for batches can get only `shortage` for over 30 s
 - [S3620](S3620.md) (**open**): a site that needs new keys while its standby is stalled cannot lose its other machine
 - [S3621](S3621.md) (**open**): at a gateway and its neighbours, a short stall of the standby and then a kill stops the site
-- [S3701](S3701.md) (**open**): after a lost disk, a site serves nobody until its recorder has sent the deeds of every waiting key
-- [S3705](S3705.md) (**open**): a lost site's backlog holds up every call with a token at its recovery node
+- [S3701](S3701.md): after a lost disk, a site serves nobody until its recorder has sent the deeds of every waiting key
+- [S3704](S3704.md): a recovery node stops its own pairs while it takes over a lost site's backlog
+- [S3705](S3705.md): a lost site's backlog holds up every call with a token at its recovery node
 - [S3741](S3741.md): a link stays dry for hours if its far device drops a backlog and answers 503 or an empty batch
-- [S3743](S3743.md) (**open**): one unanswered call starves a link for good, if its far device takes 2.5 s over each
-- [S3744](S3744.md) (**open**): a far device that limits its rate of requests starves its link once there is a backlog
+- [S3743](S3743.md): one unanswered call starves a link for good, if its far device takes 2.5 s over each
+- [S3744](S3744.md): a far device that limits its rate of requests starves its link once there is a backlog
+- [S3760](S3760.md) (**open**): after a lost disk, a backlog still holds up its own retries, and some sites altogether
 - [S3784](S3784.md): a link stays dry for hours if its far device drops a backlog and stops serving its status
+- [S3820](S3820.md) (**open**): a site that loses its witnesses during a stall of its standby serves nobody, although both machines run
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1200,7 +1206,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3022](P3022.md): a dead key gets `catching_up` for good if its ID is from the master's recovery node
 - [P3025](P3025.md): a moved master's retry waits for the slave's dead site, although the key's source is running
 - [P3062](P3062.md): under a CA with name constraints, the Java client refuses good certificates that 0.5.0 took
-- [P3096](P3096.md) (**open**): a full quota abroad is still called `peer_unreachable`, from the seventeenth refusal
+- [P3096](P3096.md): a full quota abroad is still called `peer_unreachable`, from the seventeenth refusal
 - [P3100](P3100.md): after lines have slowed for under a second, a gateway far below its capacity goes on refusing most calls
 - [P3200](P3200.md) (**open**): a retry away from its slave's home waits, if one keeper of a lost site's key never got its deposit
 - [P3302](P3302.md) (**open**): a cut that spreads from peer to peer can give a key one path although two are left
@@ -1218,6 +1224,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3680](P3680.md) (**open**): the Java client refuses some rare certificates that the Rust one takes
 - [P3702](P3702.md): if pairs rekey at the same instant, refusals go on for 17 s after an overload
 - [P3726](P3726.md) (**open**): an heir issues keys for 3 s for a far node that has long been down
+- [P3745](P3745.md): a slow far device with a backlog gives under half of its link's rate
 - [P3800](P3800.md): a machine that is slow to reach, but never silent, makes its site miss rekeys
 
 ## Checks that judge wrongly
