@@ -1,7 +1,5 @@
 # P4: on a busy host, the largest calls can make critical ones miss
 
-**Known issue.** On a busy host, a burst of the largest calls can make critical rekeys miss.
-
 **Found by** a model testing the node under stress.
 
 **How it showed.** 600 bulk calls for 128 keys of 8,192 bits were all let in, and a critical pair beside them was late.
@@ -24,8 +22,7 @@ The links must be that fast, since keys within one node now cost link key ([L33]
 so that a third's large call was refused. Normal calls now have a bound of their own, and each destination has a seat of its own for one call.
 At first a call gave up its room after 80 ms instead, which was 10 ms less than another would wait. On a stalling host that failed in CI.
 
-**Still open.** With those fixes, the burst's script failed in one of five runs of CI: 11 of 300 critical rekeys were late or `overloaded`. The host's other cores were all busy. It was not traced. Reading critical callers' requests first did not end it.
+**The last cause.** On a busy host even 2 MiB takes too long: with the node stopped for 19 ms in every 20, 2 to 4 of 60 critical rekeys missed within the first four bursts. [P410](P410.md)'s fix ended that, and has the cost. None missed in 18 bursts, where the build before missed 3 in its first.
 
 **Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` and `calls_that_wait_for_a_hung_node_…` in `crates/site/node/src/key_service/large.rs`.
-Of the [scripts](../../bugs/cases/p4_large_calls.py), the hung node's fails without the fix. The burst's did so only by timing, and not in the one run beside the fix.
-`the_same_on_a_busy_host` must show what is still open. It stops the node for 19 ms in every 20, and tries up to 18 bursts. In three runs the first, the fourth and the first made 2 to 4 of 60 rekeys miss, and with no burst none did.
+The [script](../../bugs/cases/p4_large_calls.py) with a hung node fails without its fix. P410's test covers the last cause, and has replaced the two scripts with bursts, which went by timing.

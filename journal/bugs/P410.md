@@ -1,7 +1,5 @@
 # P410: on slow disks, a flood of large calls makes critical ones miss
 
-**Known issue.** With slow disks or long lines, a lasting flood of the largest normal calls makes half or more of a critical pair's rekeys late or `overloaded`. It was seen only with links of 100 Mbit/s.
-
 **Found by** a model [testing](../reviews/gathering-and-the-promises.md) the bound of [P4](P4.md).
 
 Eight normal pairs keep 80 calls for up to 128 KiB open at a node with one core, on a busy machine. A critical pair beside them rekeys 150 times in 5 s.
@@ -16,9 +14,10 @@ Eight normal pairs keep 80 calls for up to 128 KiB open at a node with one core,
 
 So on the long line this release is worse. Its delay came from a Python proxy, which may itself queue so much traffic. The node took up to 708 MB, and 0.2.0 up to 381.
 
-**Cause.** Not traced. It is not that a call gave up its room after 80 ms: with the room held until the answer, 116 of 150 still missed, nearly all of them served late.
-The bound does not count key that is relayed ahead of calls.
+**Cause.** With 2 MiB of large calls always in progress, a wait for a commit took 70 to 95 ms on average where a sync took 30, and a call's bind as long again. The bound was sized for a quick disk and a free core.
 
-**Fix to try.** [One large call at a time for each destination](../unfinished/P410-large-calls-give-way.patch), for 10 s after a critical call has taken 70 ms. It has not been measured, and one far critical pair would slow all large calls for good.
+**Fix.** For 5 s after a critical or guaranteed call has spent 20 ms with the engine, large calls have only each destination's own 128 KiB. That is so low that a slow disk sets it off before any flood comes. In the third row none of 150 rekeys then missed in seven runs of nine, and 2 and 5 in the others, against 60 without it. The last row was not run again.
 
-**Test.** `bugs/cases/p410_large_calls_on_slow_disks.py` has the third row, on three cores, and must show it. In four runs 83 to 126 of 150 rekeys missed, and with no flood none did.
+**Cost.** A site with critical pairs and syncs of 20 ms or more always has the smaller bound, which is about 25 Mbit/s of key for each destination. Of a burst of more than two or three of the largest calls for one destination, the rest are then refused. A critical pair's first call to a far node has the same effect for 5 s.
+
+**Test.** `while_urgent_calls_are_slow_each_destination_has_one_large_call` in `crates/site/node/src/key_service/large.rs`, which fails without the rule. It has replaced the script, which went by timing.

@@ -38,6 +38,7 @@ pub(super) struct Terms {
 struct Beyond {
     /// At this machine.
     behind: Duration,
+    for_cores: Duration,
     at_partner: Duration,
     at_peer: Duration,
 }
@@ -65,6 +66,8 @@ pub(super) struct Excess {
     unused_since: Option<Instant>,
     /// The request is the first on a spare connection.
     is_spare: bool,
+    /// It is the first on a connection that has just been opened.
+    is_fresh: bool,
     /// It has been refused as a second try. The first may yet be served, so that asks for no pause.
     is_second_try: bool,
     last: Option<LastCall>,
@@ -80,16 +83,17 @@ impl Excess {
         let repeats = std::mem::replace(&mut self.digest, digest) == digest && digest.is_some();
         (self.lot, self.may_pause, self.has_passed, self.is_second_try) = (None, false, false, false);
         self.insistence.on_request(came, repeats);
-        self.is_spare =
-            self.unused_since.take_if(|_| digest.is_some()).is_some_and(|at| came >= at + SPARE_AFTER);
+        let unused_for = self.unused_since.take_if(|_| digest.is_some()).map(|at| came - at);
+        self.is_spare = unused_for.is_some_and(|time| time >= SPARE_AFTER);
+        self.is_fresh = unused_for.is_some() && !self.is_spare;
     }
 
     /// For a master's call.
     fn judge(&mut self, throttles: &Throttles, terms: Terms, turn: &Turn, beyond: Beyond) -> Verdict {
         let Terms { priority, nodes: [own, other], has_partner, work, .. } = terms;
-        let (Backlog { expected, demand, .. }, Beyond { behind, at_partner, at_peer }) =
+        let (Backlog { expected, demand, .. }, Beyond { behind, for_cores, at_partner, at_peer }) =
             (turn.backlog, beyond);
-        let share = shedding::share(turn.waited + behind, at_peer, priority, has_partner);
+        let share = shedding::share(turn.waited + behind, for_cores, at_peer, priority);
         let is_late = share > 0.0 && *self.lot.get_or_insert_with(rand::random) < share;
         if !matches!(priority, Priority::Bulk | Priority::Normal)
             || std::mem::replace(&mut self.has_passed, true)
@@ -189,7 +193,14 @@ impl KeyService {
         let [at_partner, at_peer] =
             [own, other].map(|node| self.engine.busy_nodes.backlog_at(node, std::time::Instant::now));
         let at_peer = if other == own { Duration::ZERO } else { at_peer };
-        let verdict = excess.judge(&self.throttles, terms, turn, Beyond { behind, at_partner, at_peer });
+        let dials = excess
+            .last
+            .as_ref()
+            .filter(|_| excess.is_fresh)
+            .is_some_and(|it| self.diallers.note(&it.asker.pair[0]));
+        let for_cores = shedding::waits_for_core(has_partner, dials) * crate::crowding::wait_for_core();
+        let verdict =
+            excess.judge(&self.throttles, terms, turn, Beyond { behind, for_cores, at_partner, at_peer });
         if verdict.is_overload && !verdict.is_admitted {
             self.pause.begin();
         }

@@ -5,6 +5,8 @@
 //!
 //! A call has its room until it is answered, however slow the disk is. Calls that wait for a hung node could so hold all
 //! of it. So each destination also has a seat of its own, for one call.
+//!
+//! On a slow disk or a busy host even that much makes others late. So while urgent calls are slow, only the seats are used.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -25,6 +27,11 @@ const LARGE_BYTES: u32 = 8 << 10;
 /// From this wait on, normal calls are shed too.
 const LONGEST_WAIT: Duration = Duration::from_millis(90);
 
+/// Large calls can make a commit four times as long, and a rekey waits for two. So once an urgent call has taken this long,
+/// they give way, for so long.
+const URGENT_IS_SLOW: Duration = Duration::from_millis(20);
+const GIVE_WAY_FOR: Duration = Duration::from_secs(5);
+
 /// A small call needs none.
 #[derive(Default)]
 pub(super) struct Room {
@@ -36,28 +43,42 @@ pub(super) struct LargeCalls {
     /// So that one master's flood is not ahead of another's call. Only enrolled names enter.
     by_master: Shares<AppName, MASTERS_BYTES>,
     seats: Shares<NodeId, LARGEST_BYTES>,
+    give_way_until: Mutex<Instant>,
 }
 
 impl Default for LargeCalls {
     fn default() -> Self {
         let shared = Semaphore::new(ALL_BYTES - LARGEST_BYTES).into();
-        Self { shared, by_master: Shares(Mutex::default()), seats: Shares(Mutex::default()) }
+        Self {
+            shared,
+            by_master: Shares(Mutex::default()),
+            seats: Shares(Mutex::default()),
+            give_way_until: Instant::now().into(),
+        }
     }
 }
 
 impl LargeCalls {
+    /// A critical call, or one within a guarantee, has spent this long with the engine.
+    pub fn note_urgent(&self, took: Duration) {
+        if took >= URGENT_IS_SLOW {
+            *self.give_way_until.lock().expect("no holder panics") = Instant::now() + GIVE_WAY_FOR;
+        }
+    }
+
     /// `None` if the call must be refused. Its wait is added to its `turn`.
     pub async fn enter(&self, master: &AppName, to: NodeId, bytes: u32, turn: &mut Turn) -> Option<Room> {
         if bytes < LARGE_BYTES {
             return Some(Room::default());
         }
         let (own, began) = (self.by_master.of(master), Instant::now());
+        let gives_way = began < *self.give_way_until.lock().expect("no holder panics");
         let both = async {
             let own = own.acquire_many_owned(bytes).await.ok()?;
             let place = tokio::select! {
                 biased;
                 seat = self.seats.of(&to).acquire_many_owned(bytes) => seat,
-                shared = self.shared.clone().acquire_many_owned(bytes) => shared,
+                shared = self.shared.clone().acquire_many_owned(bytes), if !gives_way => shared,
             };
             Some([own, place.ok()?])
         };
@@ -96,6 +117,25 @@ mod tests {
         assert!(enter("c", 32).await.is_some());
         held.remove(0);
         assert!(enter("c", 128 << 10).await.is_some());
+    }
+
+    /// P410.
+    #[tokio::test(start_paused = true)]
+    async fn while_urgent_calls_are_slow_each_destination_has_one_large_call() {
+        let calls = LargeCalls::default();
+        let at_once = async || {
+            let mut held = Vec::new();
+            for to in [1, 1, 2, 2] {
+                held.extend(calls.enter(&"a".into(), NodeId(to), 128 << 10, &mut Turn::default()).await);
+            }
+            held.len()
+        };
+        calls.note_urgent(URGENT_IS_SLOW / 2);
+        assert_eq!(at_once().await, 4);
+        calls.note_urgent(URGENT_IS_SLOW);
+        assert_eq!(at_once().await, 2);
+        tokio::time::sleep(GIVE_WAY_FOR).await;
+        assert_eq!(at_once().await, 4);
     }
 
     #[tokio::test(start_paused = true)]

@@ -46,13 +46,22 @@ pub(super) async fn wait_if_large(turn: &mut Turn, request: &KeyRequest, priorit
     }
 }
 
-/// The share to refuse of calls that have `waited` so long here, and whose slaves' node has a queue of `at_peer`.
-pub(super) fn share(waited: Duration, at_peer: Duration, priority: Priority, has_partner: bool) -> f32 {
+/// How often a call waits for a core, beside one at a machine with no partner.
+pub(super) fn waits_for_core(has_partner: bool, dials_each_time: bool) -> u32 {
+    match (dials_each_time, has_partner) {
+        (true, _) => 12,
+        // It also waits for the partner to confirm it, and for this machine to hear so.
+        (false, true) => 3,
+        (false, false) => 1,
+    }
+}
+
+/// The share to refuse of calls that have `waited` so long here, will wait `for_cores`, and whose slaves' node has a queue
+/// of `at_peer`.
+pub(super) fn share(waited: Duration, for_cores: Duration, at_peer: Duration, priority: Priority) -> f32 {
     // A critical pair is better served late by a busy peer than not at all, unless that has fallen far behind.
     let waited = waited.max(if priority == Priority::Critical { at_peer / 2 } else { at_peer });
-    // With a partner, a call also waits for that one to confirm it, and for this one to hear so.
-    let waits = if has_partner { 3 } else { 1 };
-    share_for_cores(waits * crate::crowding::wait_for_core(), priority).max(share_for_wait(waited, priority))
+    share_for_cores(for_cores, priority).max(share_for_wait(waited, priority))
 }
 
 fn share_for_wait(waited: Duration, priority: Priority) -> f32 {
@@ -87,6 +96,15 @@ mod tests {
     use super::*;
 
     const CLASSES: [Priority; 3] = [Priority::Bulk, Priority::Normal, Priority::Critical];
+
+    /// P3603.
+    #[test]
+    fn a_queue_for_the_cores_that_kept_connections_can_bear_sheds_callers_that_dial_each_time() {
+        let for_cores = |dials| waits_for_core(false, dials) * Duration::from_millis(4);
+        let shares = [false, true]
+            .map(|dials| share(Duration::ZERO, for_cores(dials), Duration::ZERO, Priority::Normal));
+        assert_eq!(shares, [0.0, 1.0]);
+    }
 
     #[test]
     fn a_class_is_refused_only_once_all_below_it_are() {

@@ -18,7 +18,7 @@ const TOO_LONG: Duration = Duration::from_millis(110);
 /// In a surge, or soon after an overload, a rekey that meets this much queue in all shows one. With a partner it must show
 /// before callers have met 50 ms of silence, since their second tries would then keep the queue from draining.
 const EARLY: Duration = Duration::from_millis(60);
-const EARLY_WITH_PARTNER: Duration = Duration::from_millis(25);
+const EARLY_WITH_PARTNER: Duration = Duration::from_millis(20);
 /// An overload that has lasted may return for this long, with the callers that it has asked to pause.
 const MAY_RETURN_FOR: Duration = Duration::from_secs(3);
 const HAS_LASTED: Duration = Duration::from_millis(350);
@@ -30,6 +30,10 @@ const TARGET_MS: f32 = 25.0;
 /// Much of a call's cost comes after it is admitted, so the rate must follow the queue gently. It is half the usual once
 /// the queue is this far beyond twice its target.
 const GENTLE_MS: f32 = 40.0;
+/// With a partner, the rate also falls to a tenth as the queue grows from its target to the 50 ms that bring second tries.
+const CUT_MS: f32 = 55.0;
+const CUT_OVER_MS: f32 = 25.0;
+const DEEPEST_CUT: f32 = 0.1;
 /// With no queue to speak of the machine has time to spare, and the rate is this many times the usual.
 const EMPTY_MS: f32 = 2.0;
 const SPARE_TIMES: f32 = 4.0;
@@ -44,7 +48,7 @@ const LONGEST_STEP: Duration = Duration::from_millis(20);
 const LIFTED_AFTER: Duration = Duration::from_millis(200);
 /// What the bucket holds, and how far normal calls may overdraw it, as time at its rate.
 const DEPTH_S: f32 = 0.015;
-const OVERDRAFT_S: f32 = 0.02;
+const OVERDRAFT_S: f32 = 0.01;
 /// A pair that insists is behind, and will ask for several keys in a row.
 const INSISTENT_TOKENS: f32 = 4.0;
 
@@ -153,11 +157,13 @@ impl Throttle {
             }
             let queue_ms = queue.wait.as_secs_f32() * 1e3;
             let times = (TARGET_MS + GENTLE_MS) / (queue_ms + GENTLE_MS);
-            // Tokens that nobody takes show nothing about what the machine could do.
-            if self.tokens < self.rate * DEPTH_S / 2.0 {
+            let cut = ((CUT_MS - queue_ms) / CUT_OVER_MS).clamp(DEEPEST_CUT, 1.0);
+            let cut = if outlook.has_partner { cut } else { 1.0 };
+            // Tokens that nobody takes, or that were cut, show nothing about what the machine could do.
+            if self.tokens < self.rate * DEPTH_S / 2.0 && cut > DEEPEST_CUT {
                 self.usual = (self.usual * (1.0 + (times.max(LEAST_TIMES) - 1.0) * change)).max(LEAST_PER_S);
             }
-            self.rate = self.usual * if queue_ms < EMPTY_MS { SPARE_TIMES } else { times };
+            self.rate = self.usual * cut * if queue_ms < EMPTY_MS { SPARE_TIMES } else { times };
             self.tokens = (self.tokens + self.rate * step.as_secs_f32()).min(self.rate * DEPTH_S + 1.0);
         }
     }
