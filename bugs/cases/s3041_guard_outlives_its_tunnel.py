@@ -7,7 +7,7 @@ PROGRAMS = ["swanctl", "wg", "wireguard-go", "nft", "ip", "ping"]
 INTERVAL_S, MAX_AGE_S = 2, 6
 
 
-@bug("S3041", "open", "passes nothing", seconds=40, root=True, programs=PROGRAMS)
+@bug("S3041", "fixed", seconds=40, root=True, programs=PROGRAMS)
 def from_ipsec_to_wireguard(control: bool) -> Faults:
     """Both files change from `ipsec` to `wireguard`. The control also unloads what is left in strongSwan."""
     with up(diamond()) as net:

@@ -1,7 +1,5 @@
 # S3041: an IPsec tunnel that is taken out of the file drops its subnets' traffic until strongSwan is reloaded
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing connectors and the operator's tools.
 
 **Promise.** TUN19 and TUN4. `docs/tunnels.md#what-holds` says of a tunnel that is taken out: "Its subnets are no longer guarded."
@@ -21,6 +19,8 @@
 
 **Also seen, once, with no script.** A removed tunnel's session outlasts `max_age_s`, against TUN27. With `max_age_s = 10`, pings passed at a key age of 15.4 s. `Ipsec::load` adds `GRACE_S` and `OVER_TIME_S` to `reauth_time`. The fix below ends that too.
 
-**Fix.** Note in each tunnel's record that it is IPsec. At the start, for each such record that the file no longer has as IPsec, end its sessions and unload `NAME@guard` and any `NAME@MARK`. Go by the records, since another agent may share strongSwan.
+**Fix.** A record with no WireGuard peer is an IPsec tunnel's, and each such tunnel now has a record from its start. For each that the file no longer has as IPsec, the agent unloads its keys and connections, ends its sessions, and last unloads `NAME@guard`. It goes by the records and does so only once, since another agent may share strongSwan.
 
-**Test.** `bugs/cases/s3041_guard_outlives_its_tunnel.py`.
+**Cost.** A removed tunnel's session ends as the agent starts, and not by `max_age_s`. A tunnel that 0.5.0 ran and never keyed has no record, so its guard still needs `swanctl --load-all`.
+
+**Test.** `bugs/cases/s3041_guard_outlives_its_tunnel.py`, which needs root. It fails without the fix.

@@ -24,7 +24,7 @@ use crate::clock;
 use crate::config::{Config, Tunnel};
 use crate::devices::charon::Charon;
 use crate::devices::firewall::{Firewall, Keys};
-use crate::devices::ipsec::{Children, Handshakes, Ipsec};
+use crate::devices::ipsec::{self, Children, Handshakes, Ipsec};
 use crate::devices::rules::Verdict;
 use crate::devices::wireguard::{Interface, WireGuard};
 use crate::devices::{Absent, Device, Unguarded};
@@ -175,6 +175,20 @@ impl Agent {
                 tasks.spawn(give_up(WireGuard { interface: interface(&name), peer, is_master: false }, keys));
             }
         }
+        for name in shared.records.ipsec_tunnels()? {
+            let now = config.tunnels.iter().find(|it| it.name == name);
+            if now.is_none_or(|it| it.ipsec.is_none()) {
+                tasks.spawn(unload(charon.clone(), name, now.is_none(), shared.clone()));
+            }
+        }
+        // A guard is loaded even if no key ever comes, so a later run must know of it.
+        for tunnel in config.tunnels.iter().filter(|it| it.ipsec.is_some() && !shared.records.has(&it.name)) {
+            if let Err(cause) =
+                shared.records.write(&tunnel.name, &tunnel.peer, None, Record::default()).await
+            {
+                warn!(tunnel = tunnel.name, "{cause:#}");
+            }
+        }
         for host in config.called().into_iter().filter(|_| shared.firewall.guards_ipsec()) {
             tasks.spawn(shared.firewall.clone().spare(host));
         }
@@ -294,6 +308,19 @@ async fn give_up(device: WireGuard, keys: Vec<Key>) {
         let _ = device.give_up(&keys).await;
         sleep(GIVE_UP_EVERY).await;
     }
+}
+
+/// Takes a former IPsec tunnel out of strongSwan. It does so only once, since another agent there may take its name.
+async fn unload(charon: Arc<Charon>, tunnel: String, has_left_the_file: bool, shared: Arc<Shared>) {
+    while let Err(cause) = ipsec::unload(&charon, &tunnel).await {
+        warn!(tunnel, "cannot take it out of strongSwan: {cause:#}");
+        sleep(GIVE_UP_EVERY).await;
+    }
+    if has_left_the_file && let Err(cause) = shared.records.remove(&tunnel) {
+        warn!(tunnel, "cannot delete its record: {cause:#}");
+    }
+    // A task that ends stops the agent.
+    std::future::pending().await
 }
 
 /// Shared by the tunnels of one kind to one peer, so that a peer in trouble delays no other.

@@ -60,6 +60,21 @@ impl Records {
         Ok(saved.filter_map(|saved| Some((saved.wireguard?, keys(saved.record)))).collect())
     }
 
+    /// The tunnels that earlier runs may have left in strongSwan.
+    pub fn ipsec_tunnels(&self) -> Result<Vec<String>> {
+        let files = std::fs::read_dir(&self.folder)?.filter_map(|file| Some(file.ok()?.path()));
+        let ipsec = files.filter(|path| load(path).is_some_and(|saved| saved.wireguard.is_none()));
+        Ok(ipsec.filter_map(|path| Some(path.file_name()?.to_str()?.strip_suffix(".json")?.into())).collect())
+    }
+
+    pub fn has(&self, tunnel: &str) -> bool {
+        self.path(tunnel).exists()
+    }
+
+    pub fn remove(&self, tunnel: &str) -> Result<()> {
+        Ok(std::fs::remove_file(self.path(tunnel))?)
+    }
+
     pub async fn write(
         &self,
         tunnel: &str,

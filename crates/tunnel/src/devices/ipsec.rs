@@ -259,6 +259,29 @@ fn name_of(tunnel: &str, key: &Key) -> String {
     format!("{tunnel}@{}", key.mark())
 }
 
+/// Takes all of a tunnel out of strongSwan. Its guard goes last. A strongSwan that is not running has none of it.
+pub(crate) async fn unload(charon: &Charon, tunnel: &str) -> Result<()> {
+    if charon.is_stopped().await {
+        return Ok(());
+    }
+    let (loaded, guard) = (charon.look().await?, format!("{tunnel}@guard"));
+    let is_a_keys =
+        |name: &&String| name.split_once('@').is_some_and(|(it, mark)| it == tunnel && Key::is_mark(mark));
+    for name in loaded.connections.iter().filter(is_a_keys) {
+        charon.change("unload-conn", Section::default().with("name", name)).await?;
+    }
+    for name in loaded.keys.iter().filter(is_a_keys) {
+        charon.change("unload-shared", Section::default().with("id", name)).await?;
+    }
+    for session in loaded.sessions.iter().filter(|it| is_a_keys(&&it.connection)) {
+        charon.terminate("ike-id", &session.id).await?;
+    }
+    if loaded.connections.contains(&guard) {
+        charon.change("unload-conn", Section::default().with("name", &guard)).await?;
+    }
+    Ok(())
+}
+
 impl Loaded {
     fn working(&self, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = &Child> {
         let sessions = self.sessions.iter().filter(move |it| it.is_under_ppk && is_wanted(&it.connection));
