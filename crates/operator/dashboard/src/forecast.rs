@@ -46,7 +46,7 @@ struct Border<'a> {
 
 impl Border<'_> {
     fn supply_kbps(&self) -> f64 {
-        self.links.iter().map(|link| link.gives_kbps).sum()
+        self.links.iter().map(|link| link.expected_kbps()).sum()
     }
 
     /// A stock helps only its own pairs, so the answer is the least over those that have run out by then.
@@ -129,12 +129,12 @@ pub(crate) fn forecasts(nodes: &[NodeView], links: &[LinkView], routes: &[Route]
         let lasts_s = times.flatten().reduce(f64::min);
         let with = |supply_kbps: f64| own.lasts_s(supply_kbps).into_iter().chain(lasts_s).reduce(f64::min);
         let giving = own.links.iter().filter(|link| link.gives_kbps > 0.0);
-        let worst = giving.max_by(|a, b| a.gives_kbps.total_cmp(&b.gives_kbps));
+        let worst = giving.max_by(|a, b| a.expected_kbps().total_cmp(&b.expected_kbps()));
         own.lasts_s(0.0).map(|_| Forecast {
             site: node.name.clone(),
             lasts_s,
             worst_link: worst.map(|link| link.ends.clone()),
-            after_loss_s: with(own.supply_kbps() - worst.map_or(0.0, |link| link.gives_kbps)),
+            after_loss_s: with(own.supply_kbps() - worst.map_or(0.0, |link| link.expected_kbps())),
             on_reserves_s: with(0.0),
         })
     };

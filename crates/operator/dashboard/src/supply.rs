@@ -55,6 +55,8 @@ pub struct LinkView {
     pub dry_in_s: Option<f64>,
     #[serde(skip)]
     is_full: bool,
+    #[serde(skip)]
+    has_bursts: bool,
     pub frozen_bytes: u64,
     pub alarms: Vec<AlarmKind>,
 }
@@ -124,9 +126,16 @@ impl LinkView {
             trend: if is_dry { Some(Trend::Dry) } else { is_draining.then_some(Trend::Draining) },
             dry_in_s: is_dry.then_some(0.0),
             is_full,
+            has_bursts: link.burst_s.is_some(),
             frozen_bytes: side.map_or(0, |side| side.frozen_bytes),
             alarms,
         }
+    }
+
+    /// One that is dry, or that refused pairs need, is drawn on in full. So it gives no more than it was just seen to.
+    pub(crate) fn expected_kbps(&self) -> f64 {
+        let is_exhausted = matches!(self.trend, Some(Trend::Dry | Trend::Short)) && !self.has_bursts;
+        if is_exhausted { self.gives_kbps.min(self.supply_kbps) } else { self.gives_kbps }
     }
 
     /// It is usable, and no alarm says that its supply has failed.

@@ -260,3 +260,14 @@ async fn a_site_that_refuses_for_want_of_supply_has_run_out_and_the_far_end_has_
     assert_eq!(run_out().await, [""; 0]);
     assert!(measure(&ring).await.warnings[0].ends_with("has under a minute left"));
 }
+
+/// W2891. Each site needs 18.5 kbit/s of its two links, which are rated at 20 and give 16.
+#[tokio::test(start_paused = true)]
+async fn a_site_that_is_refused_behind_slowed_links_has_run_out() {
+    let ring = Ring::new(12);
+    ring.state.lock().unwrap().demand_bytes_per_s = 1125.0;
+    ring.state.lock().unwrap().reserve_bytes = 3000;
+    ring.state.lock().unwrap().short = vec![NodeId(0)];
+    let forecasts = measure(&ring).await.forecasts;
+    assert_eq!(forecasts.iter().find(|it| it.site == "n0").unwrap().lasts_s, Some(0.0));
+}

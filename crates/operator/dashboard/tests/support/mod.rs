@@ -39,6 +39,8 @@ pub struct State {
     pub discarded_bytes: u64,
     /// On each link.
     pub reserve_bytes: u64,
+    /// Of each node, for the next but one.
+    pub demand_bytes_per_s: f64,
     /// They refuse their pairs.
     pub short: Vec<NodeId>,
     /// `None` as for an auditor.
@@ -63,6 +65,7 @@ impl Ring {
             has_cities: false,
             discarded_bytes: 0,
             reserve_bytes: 29_000,
+            demand_bytes_per_s: 125.0,
             short: Vec::new(),
             applications: None,
             recoveries: Vec::new(),
@@ -103,7 +106,7 @@ impl Ring {
             grade: Grade::default(),
             reserve_bytes: 300,
             working_bytes: 200,
-            demand_bytes_per_s: 125.0,
+            demand_bytes_per_s: state.demand_bytes_per_s,
             paths: vec![([id, self.after(id, 1), self.after(id, 2)].into(), 64)],
         };
         let alarm = cut.map(|ends| Alarm { kind: AlarmKind::NoKey, about: AlarmSubject::Link(ends) });
