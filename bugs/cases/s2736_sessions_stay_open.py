@@ -30,7 +30,7 @@ def after_a_command() -> Faults:
     yield from left_open(hsm)
 
 
-@bug("S2736", "open", "left open", seconds=15, programs=["cc", "softhsm2-util"])
+@bug("S2736", "fixed", seconds=15, programs=["cc", "softhsm2-util"])
 def after_a_python_program() -> Faults:
     hsm, cert = Hsm(), scratch() / "alice.pem"
     with deploy(small()) as net:

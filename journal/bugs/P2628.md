@@ -1,7 +1,5 @@
 # P2628: while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** HSM8: rekeys go on over open connections. HSM10 allows changes meanwhile.
@@ -18,8 +16,10 @@
 
 **Cause, traced.** Each device's `tls_digest` covers all the revoked certificates (`Loaded`, in `crates/site/config/src/loaded.rs`, and `files.rs`). On any change of it, `crates/site/node/src/engine/devices.rs` calls `redirect`. The new connection needs the token.
 
-**Fix.** Keep the open connection if the new trust still accepts the device's certificate, or until another has been made. An active machine with `hsm-down` could also hand over.
+**Fix.** `KeepAlive::redirect` keeps the open connection if the address and the machine's own certificate are the same, and the verifier of a new handshake accepts the device's chain under the new trust. Otherwise it is closed at once, as before. That covers every change that alters the digest, such as `replace` or a new CA.
 
-**Elsewhere.** By reading, `replace`, `remove-standby`, `retire-node` and changes of CA alter that digest too. Check a gateway's connections to its peers.
+**Cost.** One check of a chain for each device and change. A new certificate of the machine's own still needs the token.
 
-**Test.** `bugs/cases/p2628_revocation_cuts_off_the_devices.py`.
+**Not tried.** A hand-over on `hsm-down`, and a gateway's connections to its peers.
+
+**Test.** `a_revocation_leaves_a_machine_its_connections_to_devices`, in `crates/keybraid/tests/processes/hsm/outages.rs`. It fails without the fix. `a_redirect_keeps_only_a_connection_that_it_could_have_opened`, in `crates/site/etsi/tests/client.rs`, has the cases that must close.

@@ -1,7 +1,5 @@
 # P2630: a machine whose token is away passes `/servingz`, so the balancer sends it every new connection and each one fails
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing the operator's tools.
 
 **Promise.** TRL26 (`/servingz` is 200 while it answers calls), and DSK35 (both machines at one address, through the example HAProxy file).
@@ -18,8 +16,10 @@
 
 **Cause, traced.** `SERVING_PATH` in `crates/site/node/src/api/monitor.rs` goes by `is_serving`, which ignores `TokenWatch` (`custody.rs`).
 
-**Fix.** Fail `/servingz` while the token that signs handshakes is down, but not for one that only wraps. The recipe's `on-marked-down shutdown-sessions` would then close good connections. If the machines share a token that is worse, so fail it only while the partner's works.
+**Fix.** While a machine cannot sign, it begins a handshake with its partner every few seconds, and hangs up once the partner has proved its key (`keybraid_tls::knock`). That needs no signature of its own and no new message. It fails `/servingz` if the partner signed, its own token then failed again, and the partner can serve. So two machines that share a token keep their callers, and so does one whose token only wraps.
 
-**Elsewhere.** `/readyz` and `/syncedz` give 200 too, so by reading Kubernetes may evict the sound partner.
+`/syncedz` fails whenever the machine cannot sign, since it could not rejoin a partner that was restarted.
 
-**Test.** `bugs/cases/p2630_balancer_keeps_a_machine_without_its_token.py`.
+**Cost.** The recipe closes the machine's good connections, and they open again at the partner. A token that hangs takes up to 8 s to show at `/servingz`, 3 s more than the alarm. On Kubernetes such a pod is not ready.
+
+**Test.** `a_balancer_is_sent_to_the_partner_only_while_that_can_sign`, in `crates/keybraid/tests/processes/hsm/outages.rs`. It fails without the fix.

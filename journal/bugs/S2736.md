@@ -1,7 +1,5 @@
 # S2736: a program that uses our client libraries leaves its session open in the token as it ends
 
-**Known issue.** A token that keeps such sessions for a while can run out of them. It is fixed for commands and nodes, with which it was found.
-
 **Found by** a model trying faults from public reports.
 
 **Promise.** HSM1: `keybraid key` takes a URI. PKCS#11 asks for a `C_Finalize` after each `C_Initialize`.
@@ -20,6 +18,6 @@
 
 **Fix.** Each of our own programs closes its sessions before it ends, unless a call is under way. That has a thread of its own, and a limit of 1 s, which is the most that it costs. The module is not finalised, since other threads may still enter it.
 
-**What is left.** A library has no such moment. It could close a token's sessions when its last client is dropped.
+A library has no such moment, so it closes its sessions when the last holder of a token's key is dropped (`InUse`). A Python client drops its key as it is closed. That can block for the same second, and the next client logs in again. A program that ends with a client still open leaves its sessions, as it would a vendor's.
 
-**Tests.** `bugs/cases/s2736_sessions_stay_open.py`, whose second case is expected to fail.
+**Tests.** `bugs/cases/s2736_sessions_stay_open.py`. Each case fails without its fix.

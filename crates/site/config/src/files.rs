@@ -179,7 +179,8 @@ impl<'a> Files<'a> {
             _ => anyhow::bail!("`cert` and `key` go together"),
         };
         let mut endpoint =
-            Endpoint::new(&settings.url, keybraid_tls::api_client(&credentials, &trust, Role::Device)?)?;
+            Endpoint::new(&settings.url, keybraid_tls::api_client(&credentials, &trust, Role::Device)?)?
+                .with_trust(trust.clone(), Role::Device);
         if let Some(name) = &settings.server_name {
             endpoint = endpoint.with_server_name(name)?;
         }

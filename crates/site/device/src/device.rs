@@ -9,7 +9,7 @@ use std::time::Duration;
 use keybraid_core::{
     DeviceKey, DeviceKeyId, DeviceState, FetchFailure, MAX_KEYS_PER_DRAW, Secret, canonical_id,
 };
-use keybraid_etsi::{ApiError, ClientError, Endpoint, KeepAlive, Status, StatusCode};
+use keybraid_etsi::{ApiError, ClientError, Endpoint, Status, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Calls;
@@ -165,7 +165,7 @@ impl Device {
     }
 
     pub(crate) fn redirect(&mut self, endpoint: Endpoint) {
-        self.calls.http = KeepAlive::new(endpoint);
+        self.calls.http.redirect(endpoint);
     }
 
     async fn draw_into(&mut self, keys: &mut Vec<DeviceKey>, max_bytes: u64) -> Result<(), ClientError> {

@@ -10,6 +10,7 @@ use keybraid_store::KeyChanger;
 use tokio::task::spawn_blocking;
 
 use crate::current::Current;
+use crate::peers::can_sign;
 use crate::reconfigure::Reconfigurer;
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
@@ -17,28 +18,67 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Says whether a token that this machine needs has failed its last probe.
 #[derive(Clone, Default)]
-pub struct TokenWatch(Arc<AtomicBool>);
+pub struct TokenWatch(Arc<Findings>);
+
+#[derive(Default)]
+struct Findings {
+    is_down: AtomicBool,
+    cannot_sign: AtomicBool,
+    only_partner_signs: AtomicBool,
+}
 
 impl TokenWatch {
     pub fn is_down(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.is_down.load(Relaxed)
+    }
+
+    /// Then it can neither make nor take a new connection.
+    pub fn cannot_sign(&self) -> bool {
+        self.0.cannot_sign.load(Relaxed)
+    }
+
+    pub fn only_partner_signs(&self) -> bool {
+        self.0.only_partner_signs.load(Relaxed)
     }
 
     /// Otherwise a token's loss would show only at the next handshake or start.
     pub async fn keep_probing(self, config: Current) {
         loop {
             tokio::time::sleep(PROBE_EVERY).await;
-            let config = config.borrow().clone();
-            let Ok(outcome) = spawn_blocking(move || probe(&config)).await else { return };
-            if let (false, Err(cause)) = (self.0.swap(outcome.is_err(), Relaxed), outcome) {
+            let config: Arc<Loaded> = config.borrow().clone();
+            let mut outcome = probe(&config, sign).await;
+            let cannot_sign = outcome.is_err();
+            self.0.cannot_sign.store(cannot_sign, Relaxed);
+            if !cannot_sign {
+                self.0.only_partner_signs.store(false, Relaxed);
+                outcome = probe(&config, unwrap).await;
+            }
+            if let (false, Err(cause)) = (self.0.is_down.swap(outcome.is_err(), Relaxed), outcome) {
                 tracing::warn!("{cause:#}");
             }
+            // The two may share a token that has just come back, so this machine's is tried again afterwards.
+            let only_partner_signs = cannot_sign
+                && can_sign(config.clone(), config.me().partner()).await
+                && probe(&config, sign).await.is_err();
+            self.0.only_partner_signs.store(only_partner_signs, Relaxed);
         }
     }
 }
 
-fn probe(config: &Loaded) -> Result<()> {
-    config.credentials.probe()?;
+async fn probe(config: &Arc<Loaded>, trial: fn(&Loaded) -> Result<()>) -> Result<()> {
+    let config = config.clone();
+    match spawn_blocking(move || trial(&config)).await {
+        // The runtime is stopping, and will drop this too.
+        Err(ended) if ended.is_cancelled() => std::future::pending().await,
+        outcome => outcome?,
+    }
+}
+
+fn sign(config: &Loaded) -> Result<()> {
+    Ok(config.credentials.probe()?)
+}
+
+fn unwrap(config: &Loaded) -> Result<()> {
     let wrapper = config.storage_key().wrapper().ok().flatten();
     Ok(wrapper.map_or(Ok(()), |wrapper| wrapper.probe())?)
 }

@@ -34,6 +34,10 @@ impl Pem {
     pub fn credentials(&self) -> Result<Credentials, Error> {
         let (chain, key) = self.chain_and_key()?;
         let is_in_token = is_uri(&self.key);
+        let is_rsa = key.algorithm() == rustls::SignatureAlgorithm::RSA;
+        if is_rsa && key.choose_scheme(&[rustls::SignatureScheme::RSA_PSS_SHA256]).is_none() {
+            return Err(Error::invalid("an RSA key for TLS must allow CKM_RSA_PKCS_PSS"));
+        }
         let certified = CertifiedKey::new(chain.iter().map(|link| link.der.clone()).collect(), key);
         Ok(Credentials {
             identity: Identity::from_chain(chain)?,

@@ -16,6 +16,7 @@ mod identity;
 mod ids;
 mod joined;
 mod key;
+mod knock;
 mod path;
 mod pkcs11;
 mod remember;
@@ -39,6 +40,7 @@ pub use formats::{pem_text, read_pem};
 pub use identity::{Identity, Role};
 pub use ids::Ids;
 pub use key::{key_id, read_key};
+pub use knock::knock;
 pub use pkcs11::{
     Wrapper, beside, close_sessions, handshake, has_loaded_a_module, is_loaded, is_uri, own_the_modules,
     refuse_pin, successor, unwrapped, uri_in,
@@ -48,6 +50,7 @@ pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};
 pub use signature::Signature;
 pub use trust::{CaRoles, Pins, Roles, Trust};
+pub use verify::accepts_server;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

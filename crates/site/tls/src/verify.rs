@@ -111,6 +111,19 @@ impl ServerCertVerifier for ServerVerifier {
     check_handshake_signatures!();
 }
 
+/// Whether an [`api_client`](crate::api_client) with this trust would now accept the server of an open connection.
+pub fn accepts_server(
+    trust: &Trust,
+    role: Role,
+    host: &ServerName,
+    connection: &rustls::CommonState,
+) -> bool {
+    let algorithms = crate::config::API_CRYPTO.signature_verification_algorithms;
+    let verifier = ServerVerifier { trust: trust.clone(), expected: Expected::Host(role), algorithms };
+    let chain = connection.peer_certificates().and_then(<[_]>::split_first);
+    chain.is_some_and(|(own, cas)| verifier.verify_server_cert(own, cas, host, &[], UnixTime::now()).is_ok())
+}
+
 #[derive(Debug)]
 pub(crate) struct ClientVerifier {
     pub trust: Trust,

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Gives these machines keys in a token, which hangs once each has an open connection from alice.
-async fn hang(hsm: &Hsm, fleet: &mut Fleet, machines: &[&str]) -> Vec<Connection> {
+pub(super) async fn hang(hsm: &Hsm, fleet: &mut Fleet, machines: &[&str]) -> Vec<Connection> {
     for machine in machines {
         hsm.adopt(fleet, machine).await;
     }
@@ -25,7 +25,7 @@ async fn is_let_in(connection: &mut Connection) -> bool {
     connection.send(&Request::status("bob")).await.is_ok_and(|reply| reply.status != 401)
 }
 
-async fn until_shut_out(open: Vec<Connection>) {
+pub(super) async fn until_shut_out(open: Vec<Connection>) {
     for mut connection in open {
         until("alice is shut out", async || !is_let_in(&mut connection).await).await;
     }

@@ -1,6 +1,7 @@
 //! Keys in a PKCS#11 token, and changes of storage key. `examples/hsm.sh` has a whole network.
 
 mod editions;
+mod outages;
 mod storage_key;
 
 use std::fs;
@@ -179,6 +180,31 @@ async fn each_kind_of_key_works_for_an_application_and_an_operator() {
         ))
         .succeeds();
     }
+}
+
+#[test]
+fn a_key_with_limits_works_or_is_told_what_it_must_allow() {
+    let hsm = Hsm::new();
+    fs::write(hsm.file("network.toml"), SMALL).unwrap();
+    let with_key = |label: &str, limits: &str, command: &str| {
+        hsm.sh(&format!(
+            "pkcs11-tool --module $PWD/module.so --token-label bank --login --pin {PIN} --keypairgen \
+             --key-type rsa:2048 --label {label} --id {label} {limits} >/dev/null; keybraid {command} '{}'",
+            hsm.uri(label)
+        ))
+    };
+    let (request, bundle) = ("request bob --key", "bundle network.toml --dir net --hosts 127.0.0.1 --ca-key");
+    with_key("01", "--allowed-mechanisms RSA-PKCS-PSS,RSA-PKCS", request).succeeds();
+    with_key("02", "--allowed-mechanisms SHA256-RSA-PKCS", bundle).succeeds();
+    with_key("03", "--allowed-mechanisms RSA-X-509", request).fails(2, "it must allow");
+    with_key("04", "--always-auth", request).fails(2, "CKA_ALWAYS_AUTHENTICATE");
+    with_key("05", "--allowed-mechanisms RSA-PKCS", "request bob >csr --key").succeeds();
+    hsm.sh(&format!(
+        "keybraid admin --offline --dir net sign csr --out bob.pem
+         keybraid key --url https://127.0.0.1:1 --ca net/ca.pem --cert bob.pem --key '{}' new alice",
+        hsm.uri("05")
+    ))
+    .fails(2, "must allow CKM_RSA_PKCS_PSS");
 }
 
 async fn rekey_on([master, slave]: &mut [Connection; 2]) {

@@ -1,9 +1,11 @@
 // SoftHSM2, with what it lacks of a real HSM. Files in the folder $HSM give the orders:
 //   hang    no signature is made while it exists
 //   busy    likewise, but the thread stays inside SoftHSM2, and an exit takes its time. The file `inside` shows such a thread.
+//   slow    signatures are made one at a time, and take 700 ms each
 //   locks   the token warns after two wrong PINs, and locks after three
 // Each wrong PIN adds a byte to the file `wrong`, and each session one to `opened` and one to `closed`.
 #include <dlfcn.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -58,6 +60,8 @@ static word log_in(word session, word user, char *pin, word length) {
 
 static word sign(word session, char *data, word length, char *signature, word *room) {
     while (size_of("hang") >= 0) usleep(10000);
+    static pthread_mutex_t chip = PTHREAD_MUTEX_INITIALIZER;
+    if (signature && size_of("slow") >= 0) pthread_mutex_lock(&chip), usleep(700000), pthread_mutex_unlock(&chip);
     if (size_of("busy") >= 0) add_byte("inside");
     for (word info[8]; size_of("busy") >= 0; usleep(100)) real->at[GET_SESSION_INFO](session, info);
     return real->at[SIGN](session, data, length, signature, room);

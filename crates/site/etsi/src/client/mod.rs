@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keybraid_tls::{ClientConfig, Identity, ServerName, now_unix_s};
+use keybraid_tls::{ClientConfig, Identity, Role, ServerName, Trust, accepts_server, now_unix_s};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -115,6 +115,8 @@ pub struct Endpoint {
     host: Host,
     server_name: ServerName<'static>,
     tls: Arc<ClientConfig>,
+    /// What `tls` judges the server by, if that is known.
+    trust: Option<Arc<(Trust, Role)>>,
     resets: bool,
     reply_limit: usize,
 }
@@ -135,6 +137,7 @@ impl Endpoint {
             server_name: host.name().to_owned().try_into().map_err(|_| bad())?,
             host,
             tls,
+            trust: None,
             resets: false,
             reply_limit: reply::MAX_REPLY_BYTES,
         })
@@ -144,6 +147,24 @@ impl Endpoint {
     pub fn with_server_name(self, name: &str) -> Result<Self, ClientError> {
         let server_name = name.to_owned().try_into().map_err(|_| ClientError::Address(name.into()))?;
         Ok(Self { server_name, ..self })
+    }
+
+    /// Names what its TLS settings were made from, so that [`KeepAlive::redirect`] can judge an open connection.
+    pub fn with_trust(self, trust: Trust, server: Role) -> Self {
+        Self { trust: Some((trust, server).into()), ..self }
+    }
+
+    /// Whether a connection that `old` opened is one that this could have opened now.
+    fn could_open(&self, old: &Self, connection: &Connection) -> bool {
+        let shown =
+            |it: &Self| it.tls.client_auth_cert_resolver.resolve(&[], &[]).map(|own| own.cert.clone());
+        let tls = connection.stream.get_ref().1;
+        (&self.authority, &self.prefix, self.reply_limit) == (&old.authority, &old.prefix, old.reply_limit)
+            && shown(self) == shown(old)
+            && self
+                .trust
+                .as_deref()
+                .is_some_and(|(trust, role)| accepts_server(trust, *role, &self.server_name, tls))
     }
 
     /// A reply of more bytes is malformed.
@@ -247,6 +268,13 @@ pub struct KeepAlive {
 impl KeepAlive {
     pub fn new(endpoint: Endpoint) -> Self {
         Self { endpoint, connection: None, expires_unix_s: None }
+    }
+
+    /// Keeps the open connection if the new endpoint would accept it, since another needs a signature, and the key's
+    /// token may be away.
+    pub fn redirect(&mut self, endpoint: Endpoint) {
+        self.connection.take_if(|open| !endpoint.could_open(&self.endpoint, open));
+        self.endpoint = endpoint;
     }
 
     pub async fn send(&mut self, request: &Request) -> Result<Reply, ClientError> {

@@ -13,7 +13,7 @@ use hyper_util::rt::TokioIo;
 use keybraid_config::admin_api::{
     HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, SYNCED_PATH, StatusReport,
 };
-use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Role};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject, MachineStatus, Role};
 use keybraid_https::{HttpError, StatusCode, Strangers};
 
 use super::Api;
@@ -83,6 +83,13 @@ impl Api {
         Ok(StatusReport { enc_waits, dec_waits, has_stale_bundle, timings: Some(meter.latest()), ..report })
     }
 
+    /// A balancer closes the connections of a machine that fails this. So one that can take no new connection fails it
+    /// only if its partner can take them over.
+    fn should_get_callers(&self, machine: &MachineStatus) -> bool {
+        let partner_serves = machine.role != Role::Active || machine.covered;
+        machine.is_serving && !(partner_serves && self.token.only_partner_signs())
+    }
+
     pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), HttpError> {
         Ok(match path {
             METRICS_PATH => {
@@ -94,13 +101,14 @@ impl Api {
                 it if it.refused.is_overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded\n".into()),
                 _ => (StatusCode::OK, "ready\n".into()),
             },
-            SERVING_PATH if self.status().await?.status.machine.is_serving => {
+            SERVING_PATH if self.should_get_callers(&self.status().await?.status.machine) => {
                 (StatusCode::OK, "serving\n".into())
             }
             SERVING_PATH => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
             SYNCED_PATH => match self.status().await? {
                 it if it.status.ready
                     && !it.is_copying_trail
+                    && !self.token.cannot_sign()
                     && [Role::Active, Role::Standby].contains(&it.status.machine.role) =>
                 {
                     (StatusCode::OK, "in step\n".into())

@@ -109,6 +109,19 @@ pub async fn probe(config: Arc<Loaded>, peer: MachineId) -> Found {
     timeout(HANDSHAKE_LIMIT, look).await.ok().flatten().unwrap_or(Found::Nothing)
 }
 
+/// Whether that machine can sign a handshake. This one signs nothing, so its own token may be away.
+pub async fn can_sign(config: Arc<Loaded>, peer: MachineId) -> bool {
+    let ask = async {
+        let mut socket = connect(&config, &Names::default(), peer).await?.into_std()?;
+        socket.set_nonblocking(false)?;
+        socket.set_read_timeout(Some(HANDSHAKE_LIMIT))?;
+        let tls = peer_client(&config.credentials, &config.trust, &config.machine_name(peer))?;
+        let host = ServerName::from(socket.peer_addr()?.ip());
+        Ok(tokio::task::spawn_blocking(move || keybraid_tls::knock(&tls, host, &mut socket)).await??)
+    };
+    within(HANDSHAKE_LIMIT, ask).await.is_ok()
+}
+
 pub async fn within<T>(limit: Duration, exchange: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(limit, exchange).await.ok().with_context(|| format!("it stalled for {limit:?}"))?
 }

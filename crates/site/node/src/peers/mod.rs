@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 pub use ahead::connect_ahead;
 pub use connection::Connection;
-pub use establish::{Found, Stream, accept_peers, dial_for, probe, within};
+pub use establish::{Found, Stream, accept_peers, can_sign, dial_for, probe, within};
 pub use greeting::Greeter;
 pub use json::{STALL_LIMIT, receive, receive_rest, send, send_rest};
 use names::Names;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::digest::{self, SHA256, SHA384, SHA512};
+use cryptoki::error::{Error as Failure, RvError};
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::mechanism::rsa::{PkcsMgfType, PkcsPssParams};
 use cryptoki::mechanism::{Mechanism, MechanismType};
@@ -12,7 +13,7 @@ use rustls::sign::{Signer, SigningKey, public_key_to_spki};
 use rustls::{SignatureAlgorithm, SignatureScheme as Scheme};
 use x509_parser::prelude::{FromDer, SubjectPublicKeyInfo};
 
-use super::token::{Fault, QUICK, SLOW, Session, VERY_SLOW, call, lock};
+use super::token::{Fault, InUse, SLOW, Session, VERY_SLOW, call, call_in_turn, lock};
 use super::uri::Uri;
 use crate::config::API_CRYPTO;
 use crate::{Certificate, Error, KeyKind, der};
@@ -27,6 +28,8 @@ static KINDS: [(AlgorithmIdentifier, &[Scheme]); 5] = [
 ];
 /// An elliptic curve's identifier begins with the same for all, in this many bytes. Tokens have only the rest.
 const BEFORE_CURVE: usize = 9;
+/// What PKCS#1 v1.5 puts before a SHA-256 digest (RFC 8017, section 9.2).
+const DIGEST_INFO: &[u8] = b"\x30\x31\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x01\x05\x00\x04\x20";
 
 /// So a configuration can be read again, and a revocation put in force, while the token is away.
 static LOADED: Mutex<Vec<Arc<Key>>> = Mutex::new(Vec::new());
@@ -37,11 +40,12 @@ struct Key {
     public: SubjectPublicKeyInfoDer<'static>,
     /// The same, without its algorithm.
     bits: Vec<u8>,
-    schemes: &'static [Scheme],
+    /// Those that the token allows it. There is at least one.
+    schemes: Vec<Scheme>,
 }
 
 pub(crate) fn load(uri: &str) -> Result<Arc<dyn SigningKey>, Error> {
-    let uri = Uri::parse(uri)?;
+    let (uri, in_use) = (Uri::parse(uri)?, InUse::new());
     let known = lock(&LOADED).iter().find(|key| key.uri == uri).cloned();
     let key = match known {
         Some(key) => key,
@@ -51,7 +55,7 @@ pub(crate) fn load(uri: &str) -> Result<Arc<dyn SigningKey>, Error> {
             key
         }
     };
-    Ok(Arc::new(InToken { scheme: key.schemes[0], key }))
+    Ok(Arc::new(InToken { scheme: key.schemes[0], key, in_use }))
 }
 
 /// Whether this process has used that key.
@@ -125,21 +129,44 @@ impl Key {
         let bits = parsed.subject_public_key.data.to_vec();
         let kind =
             KINDS.iter().find(|(id, _)| public_key_to_spki(id, &bits) == public).ok_or_else(unusable)?;
-        let key = Self { uri: uri.clone(), public, bits, schemes: kind.1 };
-        key.check(session, private).map(|()| key)
+        if let [Attribute::AlwaysAuthenticate(true)] =
+            attributes(session, private, &[AttributeType::AlwaysAuthenticate]).unwrap_or_default()[..]
+        {
+            return Err(Fault::Final(
+                "it asks for a PIN with each signature. Use a key without CKA_ALWAYS_AUTHENTICATE, such as the one \
+                 in a smart card's authentication slot"
+                    .into(),
+            ));
+        }
+        let mut key = Self { uri: uri.clone(), public, bits, schemes: Vec::new() };
+        const TRIAL: &[u8] = b"Keybraid trial";
+        for &scheme in kind.1 {
+            match sign(session, private, scheme, TRIAL) {
+                Err(cause) if is_not_allowed(&cause) => continue,
+                signature => key.verify(scheme, TRIAL, &signature?)?,
+            }
+            key.schemes.push(scheme);
+        }
+        if key.schemes.is_empty() {
+            let needs =
+                "it must allow CKM_ECDSA, CKM_EDDSA, or CKM_RSA_PKCS_PSS or CKM_RSA_PKCS with SHA-256";
+            return Err(Fault::Final(needs.into()));
+        }
+        Ok(key)
     }
 
-    /// That this private key is the other half, and may sign.
-    fn check(&self, session: &Session, private: ObjectHandle) -> Result<(), Fault> {
-        const TRIAL: &[u8] = b"Keybraid trial";
-        let signature = sign(session, private, self.schemes[0], TRIAL)?;
+    /// That the private key which signed is the other half.
+    fn verify(&self, scheme: Scheme, message: &[u8], signature: &[u8]) -> Result<(), Fault> {
         let mut known = API_CRYPTO.signature_verification_algorithms.mapping.iter();
-        let (_, ways) =
-            known.find(|(scheme, _)| *scheme == self.schemes[0]).expect("rustls has each of these");
-        ways[0].verify_signature(&self.bits, TRIAL, &signature).map_err(|_| {
+        let (_, ways) = known.find(|(known, _)| *known == scheme).expect("rustls has each of these");
+        ways[0].verify_signature(&self.bits, message, signature).map_err(|_| {
             Fault::Final("it does not match its public key, or is RSA of under 2,048 bits".into())
         })
     }
+}
+
+fn is_not_allowed(failure: &Failure) -> bool {
+    matches!(failure, Failure::Pkcs11(RvError::MechanismInvalid | RvError::MechanismParamInvalid, _))
 }
 
 fn attributes(
@@ -196,37 +223,44 @@ fn public_half(
     Err(Fault::Final("the token has no public key or certificate with its ID. Import either".into()))
 }
 
-fn sign(session: &Session, key: ObjectHandle, scheme: Scheme, message: &[u8]) -> Result<Vec<u8>, Fault> {
+fn sign(session: &Session, key: ObjectHandle, scheme: Scheme, message: &[u8]) -> Result<Vec<u8>, Failure> {
     // Every token has plain ECDSA, and not all have it with a hash.
     let ecdsa = |hash| {
         let both = session.inner.sign(&Mechanism::Ecdsa, key, digest::digest(hash, message).as_ref())?;
         Ok(der::integers(both.split_at(both.len() / 2).into()))
     };
-    let mechanism = match scheme {
-        Scheme::ECDSA_NISTP256_SHA256 => return ecdsa(&SHA256),
-        Scheme::ECDSA_NISTP384_SHA384 => return ecdsa(&SHA384),
-        Scheme::ECDSA_NISTP521_SHA512 => return ecdsa(&SHA512),
-        Scheme::ED25519 => Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)),
-        Scheme::RSA_PSS_SHA256 => Mechanism::Sha256RsaPkcsPss(PkcsPssParams {
-            hash_alg: MechanismType::SHA256,
-            mgf: PkcsMgfType::MGF1_SHA256,
-            s_len: 32.into(),
-        }),
-        _ => Mechanism::Sha256RsaPkcs,
+    // An RSA key may allow only the mechanism that hashes, or only the one that does not.
+    let rsa = |hashing, plain, prefix: &[u8]| match session.inner.sign(hashing, key, message) {
+        Err(cause) if is_not_allowed(&cause) => {
+            session.inner.sign(plain, key, &[prefix, digest::digest(&SHA256, message).as_ref()].concat())
+        }
+        outcome => outcome,
     };
-    Ok(session.inner.sign(&mechanism, key, message)?)
+    let pss =
+        PkcsPssParams { hash_alg: MechanismType::SHA256, mgf: PkcsMgfType::MGF1_SHA256, s_len: 32.into() };
+    match scheme {
+        Scheme::ECDSA_NISTP256_SHA256 => ecdsa(&SHA256),
+        Scheme::ECDSA_NISTP384_SHA384 => ecdsa(&SHA384),
+        Scheme::ECDSA_NISTP521_SHA512 => ecdsa(&SHA512),
+        Scheme::ED25519 => {
+            session.inner.sign(&Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)), key, message)
+        }
+        Scheme::RSA_PSS_SHA256 => rsa(&Mechanism::Sha256RsaPkcsPss(pss), &Mechanism::RsaPkcsPss(pss), &[]),
+        _ => rsa(&Mechanism::Sha256RsaPkcs, &Mechanism::RsaPkcs, DIGEST_INFO),
+    }
 }
 
 #[derive(Debug)]
 struct InToken {
     key: Arc<Key>,
     scheme: Scheme,
+    in_use: Arc<InUse>,
 }
 
 impl SigningKey for InToken {
     fn choose_scheme(&self, offered: &[Scheme]) -> Option<Box<dyn Signer>> {
         let scheme = *self.key.schemes.iter().find(|scheme| offered.contains(scheme))?;
-        Some(Box::new(Self { key: self.key.clone(), scheme }))
+        Some(Box::new(Self { key: self.key.clone(), scheme, in_use: self.in_use.clone() }))
     }
 
     fn public_key(&self) -> Option<SubjectPublicKeyInfoDer<'_>> {
@@ -245,13 +279,15 @@ impl SigningKey for InToken {
 impl Signer for InToken {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
         let (key, scheme, message) = (self.key.clone(), self.scheme, message.to_vec());
-        let signed = call(&self.key.uri, QUICK, move |session, uri| {
-            if !session.found.contains_key(uri) {
-                let private = session.require_private(uri)?;
-                key.check(session, private)?;
-                session.found.insert(uri.clone(), private);
+        let signed = call_in_turn(&self.key.uri, move |session, uri| {
+            if let Some(&private) = session.found.get(uri) {
+                return Ok(sign(session, private, scheme, &message)?);
             }
-            sign(session, session.found[uri], scheme, &message)
+            let private = session.require_private(uri)?;
+            let signature = sign(session, private, scheme, &message)?;
+            key.verify(scheme, &message, &signature)?;
+            session.found.insert(uri.clone(), private);
+            Ok(signature)
         });
         signed.map_err(|cause| rustls::Error::General(cause.to_string()))
     }

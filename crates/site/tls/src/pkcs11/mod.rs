@@ -5,6 +5,7 @@
 mod handshake;
 mod key;
 mod pin;
+mod queue;
 mod token;
 mod uri;
 mod wrap;

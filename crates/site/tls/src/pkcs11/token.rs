@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,9 @@ use cryptoki::error::{Error as Failure, RvError};
 use cryptoki::object::{ObjectClass, ObjectHandle};
 use cryptoki::slot::Slot;
 
+use super::handshake::is_awaited;
 use super::pin::log_in;
+use super::queue::Queue;
 use super::uri::{TokenName, Uri};
 use crate::Error;
 
@@ -62,6 +64,28 @@ pub fn close_sessions() {
     };
     if thread::Builder::new().name("pkcs11".into()).spawn(close).is_ok() {
         let _ = closed.recv_timeout(CLOSE_LIMIT);
+    }
+}
+
+/// Shared by all that can sign. A library has no last moment, so it closes its sessions when the last of them goes.
+#[derive(Debug)]
+pub(super) struct InUse(());
+
+impl InUse {
+    pub fn new() -> Arc<Self> {
+        static SHARED: Mutex<Weak<InUse>> = Mutex::new(Weak::new());
+        let mut shared = lock(&SHARED);
+        let it = shared.upgrade().unwrap_or_else(|| Arc::new(Self(())));
+        *shared = Arc::downgrade(&it);
+        it
+    }
+}
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        if !MAY_FINALISE.load(Ordering::Relaxed) {
+            close_sessions();
+        }
     }
 }
 
@@ -134,9 +158,20 @@ pub(super) fn call<T: Send + 'static>(
             let mut overdue = lock(&module.overdue);
             overdue.calls.push(thread);
             overdue.since_an_answer += 1;
-            Err(uri.error(format!("the token did not answer within {} s", limit.as_secs())))
+            Err(uri.error(format!("the token did not answer within {:.0} s", limit.as_secs_f64())))
         }
     }
+}
+
+/// The same for a signature, which waits its turn.
+pub(super) fn call_in_turn<T: Send + 'static>(
+    uri: &Uri,
+    work: impl Fn(&mut Session, &Uri) -> Result<T, Fault> + Send + 'static,
+) -> Result<T, Error> {
+    let module = Module::at(&uri.token.module);
+    let queue = lock(&module.queues).entry(uri.token.clone()).or_default().clone();
+    let outcome = queue.in_turn(is_awaited, |limit| call(uri, limit, work));
+    outcome.unwrap_or_else(|| Err(uri.error("the token did not answer in time")))
 }
 
 /// A call that an outage has caught may never return, although later ones do.
@@ -171,6 +206,7 @@ struct Module {
     in_use: RwLock<()>,
     idle: Mutex<HashMap<TokenName, Vec<Session>>>,
     overdue: Mutex<Overdue>,
+    queues: Mutex<HashMap<TokenName, Arc<Queue>>>,
 }
 
 #[derive(Default)]
