@@ -1,6 +1,6 @@
 # S2416: a large network on stalling hosts misses rekeys, and changes roles needlessly
 
-**Known issue.** The last run of 1,000 nodes missed 4.09% of local rekeys, with 1,965 takeovers for 600 kills. Some causes are mended, and the run has not been repeated. A first stall of 60 ms still costs a site its cover for a moment.
+**Known issue.** [The last run](../measurements/continent.md#again-after-050) of 1,000 nodes missed 2.3% of local rekeys and 17% of far ones, with 279 takeovers for 93 kills of sites, and two calls hung. Revocations and moves doubled the machines' CPU, and one batch of changes took 15 s. A first stall of 60 ms still costs a site its cover for a moment.
 
 **Found by** a model, in [a run on sixty hosts](../measurements/continent.md#again-before-050).
 

@@ -10,7 +10,7 @@ TLS, no real disks and no operator. [The last such run](far-news.md), in one reg
 
 ## The method
 
-`python3 -m journal.measurements.continent` has four steps.
+`python3 -m journal.measurements.continent` has five steps.
 
 | Step | Does |
 |---|---|
@@ -18,6 +18,7 @@ TLS, no real disks and no operator. [The last such run](far-news.md), in one reg
 | `host` | `drill --host`, and `load` for a share of the region's masters. It notes when each machine's files first hold each edition, and times a sleep, a sync and an echo from the next host. |
 | `changes` | Feeds `admin batch -` enrolments (60%), revocations (30%) and moves (10%). Each second, one application calls both machines of its node from 2 s before its revocation to 8 s after. |
 | `report` | `check` over every history, and the time from each `revoke` line until the machines held it |
+| `roles` | Counts takeovers, and sorts the misses by which of a rekey's hosts were slow in that second |
 
 A generator plays both applications of a pair, so a far slave's call crosses to its region, and that round trip is part of its wait.
 
@@ -113,3 +114,33 @@ The run cost 122 core-hours.
 The network needs about 200 cores and 170 GB, so it still does not fit on one machine, and fewer than sixty hosts of 8 cores were too few in the trial.
 
 A first short run looks for what is left, in time to mend it. A second, after the changes to takeovers, runs beside 0.5.0 on the same machines.
+
+Each ran for 120 s, with the earlier hosts, regions, kills and changes. The first had machines of its own, and seed 5. The other two had seed 6, and followed each other on one set of machines, **once each**. The newer builds had 16 codegen units, and 0.5.0 one.
+
+| | First: `bc15efe4` | Second: `7afa3dd1` | 0.5.0 | Target |
+|---|---|---|---|---|
+| Keys wrong, reused or lost | 0 | 0 | 0 | Met |
+| Changes saved, of 2,400 | All | All | All | Met |
+| Calls unanswered for 1 s | 52 | **2** | 10 | None |
+| Takeovers: after a kill; beside a slow host; neither | 91; 311; 8 | 93; **141; 45** | 92; 199; 29 | A tenth more than the kills |
+| Local rekeys missed | 2.85% | **2.29%** | 2.84% | 0.1% |
+| Where no host of the rekey's was slow | 0.21% | 0.68% | 0.76% | |
+| Where only a standby's was | 5.8% | 4.0% | 6.9% | |
+| Where the caller's or an active machine's was | 11.3% | 8.7% | 11.4% | |
+| Beside a kill | 5.9% | 5.9% | 5.8% | |
+| Far rekeys missed | 14.8% | **17.2%** | 11.9% | |
+| Median wait, ms | 20 | 27 | 31 | |
+| CPU stolen from a host: median, most | 7%, 32% | 8%, 31% | 6%, 29% | |
+| Longest time with no change saved | 8 s | **15 s** | Under 2 s | |
+| Until a revoked caller's last 200, at most | 1.6 s | 0.7 s | 0.7 s | |
+
+A host is slow in a second in which it overslept, synced or echoed for 30 ms. A quarter to a third of rekeys had such a host, and an echo often took 100 to 500 ms.
+
+**Three of the targets are missed, and one run each shows no clear gain.**
+
+- **The first run led to [P3800](../bugs/P3800.md).** The second has that fix and [the heir](../bugs/S2417.md). A slow standby still costs 4%, where the simulator's spells now cost under 1%. These hosts are often slow by 30 to 60 ms, which is below the rule's threshold, and callers that are at the standby were not told apart.
+- **Most takeovers left a slow host.** In the first run, 229 of the 319 that followed no kill went from a host that had stalled for 60 ms to one that had not, and no site had more than three. So a longer wait for a partner would meet that target, but is not clearly better.
+- **Revocations and moves double the machines' own work, in every build.** While the operator only enrols, the first 20 s, user code takes 68 of 480 cores, and 0.35% of the second run's rekeys are missed. Then it takes 100 to 160, or about 20 to 50 ms a second more at each machine. The thirty machines of a host do that at the same instant, so some of the hosts' slowness is ours. Revocations that go ahead explain about 15 ms of it. The rest is not traced, and is the first thing to mend.
+- **Two things were worse than in 0.5.0, and are not traced.** More far rekeys were refused, 1,627 against 937. And in both newer runs one batch took 8 or 15 s, after which it reached over 800 machines directly. Revocations went ahead meanwhile, and held in time.
+
+The runs cost 140 core-hours.
