@@ -23,6 +23,18 @@ Half of the first kind have some key excused, since its source and another holde
 
 Three guesses went: `Terms::restored`, `restore_terms` and `may_be_issued_later`. One fallback is left, the other end's longest lifetime. It holds for a key that comes back with no age, and for an old disk's keys until the other end has given theirs.
 
+## One record
+
+A key's ledger entry, its deed, a deposit and a guest's visit each combined their own choice of fields by hand. Each now gives a `KeyRecord` (`stock/ledger/record.rs`), which has one `merge` and one `why_dead`. Property tests merge copies of every form in any order and grouping, with repeats. No format changed for that.
+
+Three things stay outside the merge, each for a reason.
+
+- **A sealed deed** cannot be changed by a node that lacks the key. So an estate keeps one copy whole, by an order that no merge lowers.
+- **Two calls for one key,** which a deed that went ahead of its commit can name. Only the order of commits says which stands.
+- **Expiry** is no part of `why_dead`. A copy's age is a lower bound and its lifetime can have missed a rise, so only the source ends a key by it.
+
+Two things changed as a result. A guest that arrives after its pair's revocation is not stored. And a key from a stopped copy keeps its owner when it fills an entry that had none.
+
 ## Options not taken
 
 | Option | Why not |

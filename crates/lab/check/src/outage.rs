@@ -186,6 +186,17 @@ impl Outages {
         self.crashes.iter().any(|crash| crash.node == node && time_s.contains(&crash.at_s))
     }
 
+    /// When the outage is over. A node that has crashed in it starts only once it reaches its witnesses.
+    pub(crate) fn runs_again_s(&self, outage: &Outage) -> f64 {
+        let start = match outage.kind {
+            OutageKind::Down { node, .. } if self.crashed(node, outage.from_s..outage.recovered_s()) => {
+                self.starts.iter().find(|(started, at_s)| *started == node && *at_s >= outage.from_s)
+            }
+            _ => None,
+        };
+        start.map_or(0.0, |(_, at_s)| *at_s).max(outage.recovered_s())
+    }
+
     pub(crate) fn last_start_s(&self, node: NodeId) -> f64 {
         self.starts.iter().rfind(|(started, _)| *started == node).map_or(0.0, |(_, at_s)| *at_s)
     }

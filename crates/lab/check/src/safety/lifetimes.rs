@@ -85,8 +85,9 @@ impl Safety {
         };
         let (mut away_s, mut counted_to_s) = (0.0, asked_s);
         for span in outages.spans.iter().filter(is_in_the_way) {
-            away_s += (span.to_s + span.grace_s - span.from_s.max(counted_to_s)).max(0.0);
-            counted_to_s = counted_to_s.max(span.to_s + span.grace_s);
+            let over_s = outages.runs_again_s(span);
+            away_s += (over_s - span.from_s.max(counted_to_s)).max(0.0);
+            counted_to_s = counted_to_s.max(over_s);
         }
         Some(acknowledged_s + lifetime_s + away_s + uncounted_s + ERASURE_LAG_S)
     }

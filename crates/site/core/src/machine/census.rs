@@ -108,7 +108,7 @@ impl Machine {
             let Some(issued) = &facts.issued else { continue };
             // A finished key's deed only holds its token, and has no seal.
             let is_within = stock.destination == source && deed.seal != Deed::default().seal;
-            let is_revoked = config.revocations.since(&issued.master, &issued.slave, facts.revoked);
+            let is_revoked = facts.record().is_dead(&config.revocations);
             if !is_revoked && (is_within || issued.retry.is_some()) {
                 let pads = facts.wrap.iter().flat_map(|wrap| &wrap.pads);
                 let keepers = pads.map(|(stock, _)| stock.destination).collect();

@@ -19,7 +19,7 @@ impl Stocks {
             };
             let is_known = stored.issued.as_ref().map_or_else(is_claimed, |key| key.id == *id);
             let is_pairs = stored.issued.as_ref().map(|key| (&key.master, &key.slave) == (master, slave));
-            let is_alive = stored.dropped.is_none() && !stored.is_revoked(env);
+            let is_alive = stored.dropped.is_none() && !stored.is_dead(env);
             (is_alive && is_pairs != Some(false)).then(|| UnfinishedKey {
                 id: *id,
                 time_left: ledger.accounts.time_left(env, id.untagged()),

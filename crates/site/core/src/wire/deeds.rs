@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::encoding::{decode, encode};
 use crate::mac::mac;
 use crate::masks::Epoch;
-use crate::{AppName, KeyId, NodeId, RetryToken, Revocations, Revoked, StockId};
+use crate::{AppName, KeyId, NodeId, RetryToken, Revoked, StockId};
 
 /// A stock, and an [untagged](KeyId::untagged) ID in it.
 pub type Place = (StockId, KeyId);
@@ -129,13 +129,6 @@ impl Heir {
     }
 }
 
-impl Issued {
-    /// Whether either of its pair has been revoked since it had these counts. Every record of a key is dead from then on.
-    pub(crate) fn is_revoked(&self, counts: Revoked, revocations: &Revocations) -> bool {
-        revocations.since(&self.master, &self.slave, counts)
-    }
-}
-
 impl Wrap {
     /// So each pad is this much longer than its key.
     pub const CHECK_BYTES: usize = 8;
@@ -174,10 +167,6 @@ impl Deed {
     /// Its key was finished away from its source. The recovery node has erased the wrap's text, and its pads are yet to go.
     pub(crate) fn is_spent(&self) -> bool {
         self.facts.wrap.as_ref().is_some_and(|wrap| wrap.heir.is_some() && wrap.text.is_empty())
-    }
-
-    pub(crate) fn is_revoked(&self, revocations: &Revocations) -> bool {
-        self.facts.issued.as_ref().is_some_and(|it| it.is_revoked(self.facts.revoked, revocations))
     }
 
     pub(crate) fn is_half(&self) -> bool {

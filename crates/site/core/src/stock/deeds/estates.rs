@@ -20,7 +20,7 @@ use crate::journal::{self, Pending, Record};
 use crate::masks::MaskName;
 use crate::names::Incarnation;
 use crate::planted::{self, Bug};
-use crate::stock::ledger::Wraps;
+use crate::stock::ledger::{Dead, Wraps};
 use crate::stock::local::keepers::PADS;
 use crate::wire::{Deed, KeyClaim, Place, TokenDigests};
 use crate::{KeyId, Micros, NodeId, Recovery, RetryToken, Revocations, Revoked, SECOND, Secret, StockId};
@@ -148,9 +148,9 @@ impl Estates {
         let is_later = |known: &Deed| {
             (known.claim(), known.call()) == (deed.claim(), deed.call())
                 && !deed.has_ended()
-                && progress(known) > progress(&deed)
+                && known.record().progress() > deed.record().progress()
         };
-        let is_outdated = deed.is_revoked(&env.config.revocations)
+        let is_outdated = deed.record().why_dead(&env.config.revocations) == Some(Dead::Revoked)
             || self.get(id).is_some_and(|known| known.has_ended() || is_later(known));
         (is_of_use && is_possible && !is_outdated).then(|| self.store(env, (stock, id), deed))
     }
@@ -160,7 +160,7 @@ impl Estates {
     pub fn take_token(&mut self, env: &mut Env, place @ (_, id): Place, deed: Deed) {
         match self.get(id).filter(|known| known.heir().is_some()) {
             Some(_) if deed.has_ended() => self.review_soon(id),
-            Some(known) if progress(known) >= progress(&deed) => {}
+            Some(known) if known.record().progress() >= deed.record().progress() => {}
             _ => _ = self.take(env, place, deed),
         }
     }
@@ -298,7 +298,7 @@ impl Estates {
     /// Failing both, the slave's recovery node may have a later wrap than this deed's.
     pub fn authorities(&self, env: &Env, untagged: KeyId) -> Vec<(NodeId, KeyId)> {
         let Some((stock, deed)) = self.deeds.get(&untagged) else { return Vec::new() };
-        if deed.is_revoked(&env.config.revocations) {
+        if deed.record().why_dead(&env.config.revocations) == Some(Dead::Revoked) {
             Vec::new()
         } else if has_keepers(env, deed) {
             heirs_pads(deed).map(|(stock, id)| (stock.destination, id)).collect()
@@ -448,12 +448,6 @@ fn is_heirloom(env: &Env, deed: &Deed) -> bool {
 fn has_keepers(env: &Env, deed: &Deed) -> bool {
     let is_kept = |(stock, _): Place| !stock.is_for_guests() && !env.is_retired(stock.destination);
     heirs_pads(deed).next().is_some() && heirs_pads(deed).all(is_kept)
-}
-
-/// Orders the copies of one key's deed. Its seal covers all of each, so they cannot be merged.
-fn progress(deed @ Deed { facts, .. }: &Deed) -> impl Ord {
-    let age = facts.wrap.as_ref().map(|wrap| wrap.former_pads.len());
-    (deed.is_spent(), age, facts.read_under.len(), facts.is_handed_over, facts.single_path)
 }
 
 fn heirs_pads(deed: &Deed) -> impl Iterator<Item = Place> {

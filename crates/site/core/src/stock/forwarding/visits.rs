@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
 use crate::stock::deeds::estates::Estates;
-use crate::stock::ledger::{counts_as_read, is_of_a_call};
+use crate::stock::ledger::{KeyRecord, counts_as_read, is_of_a_call};
 use crate::stock::shared::Shared;
 use crate::wire::{Deed, ForwardingMessage, KeyClaim, RunId, StockId, Visit};
 use crate::{History, KeyId, MILLISECOND, Micros, NodeId, Progress, SECOND};
@@ -97,14 +97,14 @@ impl Visits {
     }
 
     /// Adds what has become of the key at another home.
-    pub fn merge(&mut self, env: &mut Env, claim: &KeyClaim, other: &Visit) {
-        self.update(env, claim, |visit| {
-            visit.single_path |= other.single_path;
-            visit.is_sent |= other.is_sent;
-            visit.is_finished |= other.is_finished;
-            let new = Vec::from_iter(other.read_under.iter().filter(|it| !visit.read_under.contains(it)));
-            visit.read_under.extend(new);
-        });
+    pub fn merge(&mut self, env: &mut Env, claim: &KeyClaim, other: KeyRecord) {
+        self.update(env, claim, |visit| *visit = visit.record().merge(other).into_visit());
+    }
+
+    /// Whether the key that is claimed is finished here, or revoked.
+    pub fn is_dead(&self, env: &Env, claim: &KeyClaim) -> bool {
+        let visit = self.get(claim.id.untagged()).map(Visit::record).unwrap_or_default();
+        claim.record().merge(visit).is_dead(&env.config.revocations)
     }
 
     /// Some copy of the key has taken one path, or is about to. Returns whether that is durable.

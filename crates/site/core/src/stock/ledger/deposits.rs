@@ -49,11 +49,11 @@ impl Deposits {
     }
 
     /// Whether the key has been revoked, or is a pad of one that has. A keeper knows the owner only from the deposit.
-    pub(super) fn is_revoked(&self, env: &Env, place: Place, stored: &StoredKey) -> bool {
+    pub(super) fn is_dead(&self, env: &Env, place: Place, stored: &StoredKey) -> bool {
         let revocations = &env.config.revocations;
-        stored.is_revoked(env)
+        stored.is_dead(env)
             || !revocations.counts.is_empty()
-                && self.deed_beside(place).is_some_and(|deed| deed.is_revoked(revocations))
+                && self.deed_beside(place).is_some_and(|deed| deed.record().is_dead(revocations))
     }
 
     pub(super) fn erase_deposit(&mut self, env: &mut Env, beside @ (stock, id): Place) {

@@ -201,7 +201,7 @@ impl Ledger {
         let (expiry, sources_turn_ends) =
             (self.accounts[&stock].terms.expiry(held), self.sources_turn_ends(env));
         let is_left_to_source = may_be_behind && stored.dropped.is_some();
-        let is_revoked = !is_left_to_source && self.deposits.is_revoked(env, place, stored);
+        let is_revoked = !is_left_to_source && self.deposits.is_dead(env, place, stored);
         let ends_at = match is_revoked {
             _ if held.is_pad => Micros::MAX,
             // A source that is at work ends a revoked key's pads at its own pace, and would replace any that went first.

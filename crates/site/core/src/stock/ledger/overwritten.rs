@@ -126,7 +126,7 @@ impl Overwritten {
                 let lifetime_s = kept.lifetime_s.unwrap_or(longest_s).max(config.limits.key_lifetime_s);
                 let lifetime = lifetime_s.saturating_mul(SECOND).saturating_add(UNISSUED_LIFETIME);
                 let has_ended = now - *kept.since.get_or_insert(now) >= lifetime
-                    || kept.stored.is_revoked_in(&config.revocations);
+                    || kept.stored.record().is_dead(&config.revocations);
                 if has_ended {
                     writes.extend(erasure((stock, untagged), kept));
                 } else if !std::mem::replace(&mut kept.is_on_disk, true) {

@@ -105,7 +105,7 @@ impl Ledger {
         (held.stored.issued, held.stored.revoked) =
             (Some(Issued { id, master, slave, retry: None }), revoked);
         held.stored.learn_terms(env, refuse_single_path);
-        if held.stored.is_revoked(env) {
+        if held.stored.is_dead(env) {
             account.first_expiry = 0;
         }
         match held.has_own_record || held.stored.stage.is_read() {
@@ -200,7 +200,7 @@ impl Ledger {
             let KeyClaim { id, master, slave, revoked, refuse_single_path, .. } = claim;
             stored.refuses_single_path |= refuse_single_path;
             (stored.issued, stored.revoked) = (Some(Issued { id, master, slave, retry: None }), revoked);
-            if stored.is_revoked(env) {
+            if stored.is_dead(env) {
                 account.first_expiry = 0;
             }
             self.store_alone(env, stock, untagged);

@@ -198,6 +198,6 @@ impl Ledger {
             Some(held) => !held.may_be_issued() || self.wrapped_under(pad).is_some_and(|it| it != place.1),
             None => !self.accounts.is_skipped(pad),
         };
-        Some(stored.is_revoked(env) || stored.promise == Promise::Withdrawn || pads.iter().any(is_finished))
+        Some(stored.is_dead(env) || stored.promise == Promise::Withdrawn || pads.iter().any(is_finished))
     }
 }

@@ -92,7 +92,7 @@ impl Common {
             }
         }
         if estates.heirloom(env, claim).is_some() {
-            seeker.visits.merge(env, claim, visit);
+            seeker.visits.merge(env, claim, visit.record());
         }
         true
     }
