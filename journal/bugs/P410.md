@@ -16,7 +16,7 @@ So on the long line this release is worse. Its delay came from a Python proxy, w
 
 **Cause.** With 2 MiB of large calls always in progress, a wait for a commit took 70 to 95 ms on average where a sync took 30, and a call's bind as long again. The bound was sized for a quick disk and a free core.
 
-**Fix.** For 5 s after a critical or guaranteed call has spent 20 ms with the engine, large calls have only each destination's own 128 KiB. That is so low that a slow disk sets it off before any flood comes. In the third row none of 150 rekeys then missed in seven runs of nine, and 2 and 5 in the others, against 60 without it. The last row was not run again.
+**Fix.** For 5 s after a critical or guaranteed call has spent 20 ms with the engine, large calls have only each destination's own 128 KiB. That is so low that a slow disk sets it off before any flood comes. In the third row none of 150 rekeys then missed in seven runs of nine, and 2 and 5 in the others, against 60 without it. The last row was not run again. [P3604](P3604.md) is what is left.
 
 **Cost.** A site with critical pairs and syncs of 20 ms or more always has the smaller bound, which is about 25 Mbit/s of key for each destination. Of a burst of more than two or three of the largest calls for one destination, the rest are then refused. A critical pair's first call to a far node has the same effect for 5 s.
 

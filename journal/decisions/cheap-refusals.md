@@ -1,5 +1,7 @@
 # Cheaper refusals, and a bound on the admitted rate
 
+[A later design](meeting-an-overload.md) changed when the bound begins and ends, and the standby's rule for second tries.
+
 ## The problem
 
 At twice its capacity a site served a tenth to a half of that to callers that ignore its hints ([P2428](../bugs/P2428.md)), and with standbys several calls in a hundred took over 200 ms ([S2420](../bugs/S2420.md)). Refusals also outlasted the queue by up to 2 s, and the backlog of a takeover was shed as an overload.

@@ -70,3 +70,5 @@ A third model, which wrote none of these commits, read them and ran nothing.
 | L3553's script (`667c8963`) | Stricter: the same check must hold, and again after comparing all time. Neither half makes sure that a comparison ran in its 40 s. | Wait for the comparison to end. |
 | P3420's test (`1de97748`) | It shows the reload, and not the missed rekeys. It can pass if the machine keeps its ledger. It would still fail after the page's other fix, resting between steps. | |
 | W3552's test (`bc15efe4`) | It follows the bug's steps, and can pass after the proposed fix. It would also pass if no ending were recorded. | With the fix, require `unknown`, as it now does. |
+
+`shedding.rs`'s remedy has been applied, by a model that wrote neither it nor this review: `a_short_burst_spares_bulk_calls_and_a_standing_queue_spares_critical_ones` in `excess.rs` tests both through `Excess::judge`, which is all that `is_shed` decides.
