@@ -8,7 +8,7 @@ from bugs.rig import Client, Faults, bug, diamond, up, wait_for
 CLAIM = "has its standby back"
 
 
-@bug("W3821", "open", "the log says that the machine has its standby back", seconds=20)
+@bug("W3821", "fixed", seconds=20)
 def while_it_is_paused(control: bool) -> Faults:
     """A slow host can keep a view from naming an heir, so it has three tries. A standby that is killed is never one."""
     with up(diamond(200, standbys=["east"])) as net:

@@ -24,6 +24,6 @@ Three things had relied on the session's end:
 And the view without the standby names it as [heir](../decisions/stalls-and-silence.md#the-heir), so it can take over from a machine that died meanwhile. [S3620](S3620.md) and [S3621](S3621.md) are what is left. The first has the figures on real processes.
 
 **Cost.** Up to a second of commits queue for a standby that has stalled. One that dies in silence and is back within that second waits for the rest of it.
-For that second each reply takes one more round trip to the recorder, no keys are bound ahead, and a machine that loses its recorder and its quorum serves nobody. A call that needs a new key waits for one more view, and 40 ms more if the heir is at its destination. Views have a new form, which is used once an upgrade is finalised.
+For that second each reply takes one more round trip to the recorder, and no keys are bound ahead. A machine that loses its recorder and its quorum in that second serves nobody until it has either again, or its standby ([S3820](S3820.md)). A call that needs a new key waits for one more view, and 40 ms more if the heir is at its destination. Views have a new form, which is used once an upgrade is finalised.
 
 **Tests.** In `crates/lab/sim/tests/scripted/standbys/stalls.rs`, `a_standby_that_has_stalled_for_under_a_second_needs_no_copy_to_take_over` fails without the first part, and `it_takes_over_from_a_machine_that_died_meanwhile` without the second. The search requires it in `a_covered_site_survives_a_failure_in_or_after_a_stall_of_its_standby`.

@@ -1,7 +1,5 @@
 # S3820: a site that loses its witnesses during a stall of its standby serves nobody, although both machines run
 
-**Known issue.** If a site loses its recorder and its quorum while its view names an heir, it refuses every call until the quorum is back, even once the standby has woken.
-
 **Found by** a model testing the fix of [S2417](S2417.md), on 65e30999. That fix brought it: b8b24627 holds.
 
 **Promise broken.** KEY22: a key can be collected while the master's node is down. Also RTY10, by which a plain `enc_keys` is served with no recorder and no quorum.
@@ -14,6 +12,8 @@
 
 **Cause, read in the code.** Beside an heir only the recorder confirms replies, and it takes a view to give the heir up. `Active::review_partner` keeps a partner out while the election is overdue, so the heir's own run is not asked, although it is back and only it could take over.
 
-If the standby stays silent, the site stops too. S2417 records that as a cost "for that second", but it lasts for as long as the quorum is away.
+**Fix.** An heir that has caught up is waited for again although no view can be chosen, and then confirms each reply. The node falls back on its peers as any lone machine does.
 
-**Test.** `bugs/cases/s3820_heir_outlasts_a_quorum.py`, expected to fail.
+**Cost.** If the standby stays silent too, the site serves nobody until its quorum, its recorder or its standby is back. That is the price of the heir: a machine that serves with no witness cannot also have a partner that may replace it. It takes the loss of a quorum within a second or two of the standby's.
+
+**Test.** `a_site_that_loses_its_witnesses_beside_an_heir_serves_again_once_that_is_back` in `crates/lab/sim/tests/scripted/standbys/silent.rs` fails without the fix.

@@ -73,7 +73,7 @@ impl Engine {
             Role::Waiting if runs_on => {
                 tracing::info!("this machine has lost its standby, and asks the voters to let it serve alone")
             }
-            Role::Active if runs_on && self.machine.is_alone() => {
+            Role::Active if runs_on && (self.machine.is_alone() || self.machine.has_heir()) => {
                 tracing::info!("this machine carries on without its standby")
             }
             Role::Active if runs_on => tracing::info!("this machine has its standby back, and carries on"),

@@ -89,6 +89,30 @@ fn a_machine_whose_disk_has_hung_does_not_give_up_its_heir_for_the_calls_that_wa
     assert_eq!(machine(&mut net, active.partner()).role, Role::Active);
 }
 
+/// S3820.
+#[test]
+fn a_site_that_loses_its_witnesses_beside_an_heir_serves_again_once_that_is_back() {
+    for (node, stall) in [(A, 100 * MS), (B, 100 * MS), (A, 3 * SECOND), (B, 3 * SECOND)] {
+        let (mut net, pair) = covered();
+        let (active, cut) =
+            (net.world().resolve(node, Which::Active), net.begin(Fault::Cut(node, Cut::Partner)));
+        net.rekey_for(300 * MS, &pair);
+        assert!(has_heir(&mut net, active));
+        let served = net.ask(&pair).unwrap();
+        for witness in [R1, R2, R3, R4] {
+            net.begin(Fault::Pause(witness));
+        }
+        let other = (node == B).then(|| net.begin(Fault::Pause(A)));
+        net.wait(stall);
+        net.end(cut);
+        net.wait(SECOND);
+        assert_eq!(net.collect(&pair, &served).unwrap().keys, served.keys);
+        if other.is_none() {
+            net.ask(&pair).unwrap();
+        }
+    }
+}
+
 #[test]
 fn a_call_that_needs_new_keys_does_not_wait_for_an_heir_at_either_end() {
     for node in [A, B] {
