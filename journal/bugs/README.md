@@ -355,6 +355,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3725](L3725.md): a moved slave that goes on collecting keeps his bare keys from being wrapped
 - [L3742](L3742.md): a link drops its near device's whole store while the far one answers 404 to everything
 - [L3785](L3785.md): a link drops its near device's whole store if the far one's key service alone is out for 40 s
+- [L3862](L3862.md) (**open**): a link drops its near device's whole store, if the far node restarts while its device's key service is out
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -735,7 +736,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2876](W2876.md): `node --check` and `doctor` pass a storage key that does not open the data
 - [W2878](W2878.md): between a move's two proposals, a slave does collect new keys, against the manual
 - [W2890](W2890.md) (**open**): the dashboard's advice on which link to upgrade moves among links that are alike
-- [W2891](W2891.md) (**open**): a forecast can say that a site's key holds while its pair is refused for want of key
+- [W2891](W2891.md): a forecast can say that a site's key holds while its pair is refused for want of key
 - [W2892](W2892.md) (**open**): after a forced takeover, `report` can count too few keys, and state no doubt
 - [W2893](W2893.md): the timeline said that nothing was on record when filtered by `alice->bob`
 - [W2894](W2894.md) (**open**): after each takeover, more keys count as uncollected although every key was collected
@@ -766,7 +767,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3783](W3783.md): a collector's exports report one old disk or crash anew, each time that a recorder's trail turns over
 - [W3786](W3786.md): on a release build, a finished key within a site is still recorded as `expired` after a lost disk
 - [W3787](W3787.md) (**open**): a full recorder drops later own entries while it keeps earlier ones
-- [W3821](W3821.md) (**open**): the log says that a standby is back when it has just fallen silent
+- [W3821](W3821.md): the log says that a standby is back when it has just fallen silent
 
 ## Replies that are lost
 
@@ -1005,9 +1006,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2730](S2730.md): the disruption budget lets a site's second machine be evicted while its first has no pod
 - [S2731](S2731.md): eight calls that an outage has left waiting keep a machine from its token after that is back
 - [S2732](S2732.md): after one failed `C_Finalize`, a machine never initialises its token's module again
-- [S2733](S2733.md) (**open**): a machine whose token takes 400 ms or more for a signature does not rejoin after a restart
+- [S2733](S2733.md): a machine whose token takes 400 ms or more for a signature does not rejoin after a restart
 - [S2735](S2735.md): a removed machine's pod stays in the cluster and spends the disruption budget, so no other pod can be evicted
-- [S2736](S2736.md) (**open**): a program that uses our client libraries leaves its session open in the token as it ends
+- [S2736](S2736.md): a program that uses our client libraries leaves its session open in the token as it ends
 - [S2738](S2738.md): a Python client with a wrong key label ends its program's own sessions with the token
 - [S2739](S2739.md): the package's upgrade fails if a tunnel agent's PIN is a systemd credential
 - [S2740](S2740.md) (**open**): after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
@@ -1017,7 +1018,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3001](S3001.md) (**open**): a hub's backlog kills the relay that becomes its recorder
 - [S3002](S3002.md) (**open**): waiting keys fill a node's disk, and the manual's remedy does not start it again
 - [S3003](S3003.md): short stalls keep a busy site from ever being covered, and each one lengthens the wait
-- [S3041](S3041.md) (**open**): an IPsec tunnel that is taken out of the file drops its subnets' traffic until strongSwan is reloaded
+- [S3041](S3041.md): an IPsec tunnel that is taken out of the file drops its subnets' traffic until strongSwan is reloaded
 - [S3043](S3043.md): after another copy renews a node that is down, this copy can send that node no settings
 - [S3046](S3046.md): a mistyped mark in one IPsec tunnel passes `--check`, and stops every IPsec tunnel of the machine
 - [S3065](S3065.md): callers that have ended keep their seats at the called proxy, which can then refuse every connection for good
@@ -1042,14 +1043,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3744](S3744.md): a far device that limits its rate of requests starves its link once there is a backlog
 - [S3760](S3760.md) (**open**): after a lost disk, a backlog still holds up its own retries, and some sites altogether
 - [S3784](S3784.md): a link stays dry for hours if its far device drops a backlog and stops serving its status
-- [S3820](S3820.md) (**open**): a site that loses its witnesses during a stall of its standby serves nobody, although both machines run
+- [S3820](S3820.md): a site that loses its witnesses during a stall of its standby serves nobody, although both machines run
+- [S3861](S3861.md) (**open**): a restart keeps a link dry for hours, if its far device answers 503 for a dropped backlog
 
 ## Not served in 200 ms, or not refused at once
 
 - [P1](P1.md): new connections are closed with no answer
 - [P2](P2.md): a call is held for a second as a node starts
 - [P3](P3.md) (**open**): a site that is starved of CPU refuses `dec_keys`
-- [P4](P4.md) (**open**): on a busy host, the largest calls can make critical ones miss
+- [P4](P4.md): on a busy host, the largest calls can make critical ones miss
 - [P5](P5.md): a refused critical batch starved other pairs for 14 s
 - [P6](P6.md): `shortage` with ample supply, just after a fault
 - [P7](P7.md) (**open**): a hub can refuse shielded rekeys for minutes after a rush
@@ -1119,7 +1121,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P340](P340.md): refusals outlasted a repair by 6 s
 - [P370](P370.md): a long report named healthy machines as silent
 - [P380](P380.md): far pairs were refused while a map without areas spread
-- [P410](P410.md) (**open**): on slow disks, a flood of large calls makes critical ones miss
+- [P410](P410.md): on slow disks, a flood of large calls makes critical ones miss
 - [P420](P420.md): a restarted node's first refusals were late
 - [P460](P460.md): past a machine's rate of handshakes, new callers wait with no refusal
 - [P530](P530.md) (**open**): a gateway refuses calls once syncs take over 20 ms
@@ -1186,11 +1188,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2596](P2596.md): when about 130 pairs' far node is down, healthy pairs from the same node are refused too
 - [P2597](P2597.md): a revocation's voids spend all of another Keybraid's lower `max_keys_per_s`, so other pairs miss most rekeys
 - [P2601](P2601.md) (**open**): across a gateway, a busy pair's retry is refused after seconds, not after a minute
-- [P2628](P2628.md) (**open**): while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
-- [P2630](P2630.md) (**open**): a machine whose token is away passes `/servingz`, so the balancer sends it every new connection and each one fails
+- [P2628](P2628.md): while a machine's token is away, revoking any certificate cuts it off from its link devices, and its rekeys end in `shortage`
+- [P2630](P2630.md): a machine whose token is away passes `/servingz`, so the balancer sends it every new connection and each one fails
 - [P2670](P2670.md): the project's client asks an overloaded node seven times in a second, so an overload serves almost no normal pair
 - [P2734](P2734.md) (**open**): when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
-- [P2737](P2737.md) (**open**): three common kinds of key in a token are refused, with only a PKCS#11 code
+- [P2737](P2737.md) (**open**): a key in a token that asks for a PIN with each signature is refused
 - [P2790](P2790.md) (**open**): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
 - [P2791](P2791.md) (**open**): refusals go on for up to 40 s after a rush, on steady links with 12% to spare
 - [P2792](P2792.md) (**open**): a bulk pair is refused while a longer path has key that nobody wants
@@ -1220,7 +1222,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3591](P3591.md) (**open**): a node that is catching up over a lossy line can refuse a few milliseconds late
 - [P3592](P3592.md) (**open**): after many faults, a machine of a site with a standby can answer a few milliseconds late
 - [P3600](P3600.md): callers that dial for each call hang at a door that has fewer than 400 waiting
+- [P3601](P3601.md): critical rekeys are late in the first moments of an overload
 - [P3602](P3602.md): an overload that has asked for pauses returns again and again
+- [P3603](P3603.md): on a full host, callers that dial for each call are all served late
+- [P3604](P3604.md) (**open**): where syncs take most of a call's time, even one large call at a time makes critical ones late
 - [P3680](P3680.md) (**open**): the Java client refuses some rare certificates that the Rust one takes
 - [P3702](P3702.md): if pairs rekey at the same instant, refusals go on for 17 s after an overload
 - [P3726](P3726.md) (**open**): an heir issues keys for 3 s for a far node that has long been down
