@@ -91,7 +91,12 @@ pub(super) fn best_upgrade(scenario: &Scenario) -> Option<keybraid_dashboard::Up
     let phase = plan.phases.first().filter(|phase| phase.supply < 1.0)?;
     let best = phase.study.as_ref()?.upgrades.first()?;
     let (link, supply) = (best.link.map(Into::into), [phase.supply, best.supply]);
-    Some(keybraid_dashboard::Upgrade { link, add_kbps: best.add_kbps, supply })
+    Some(keybraid_dashboard::Upgrade {
+        link,
+        add_kbps: best.add_kbps,
+        supply,
+        is_close: !phase.has_clear_upgrade(),
+    })
 }
 
 /// What a network knows, and its scenario does not.

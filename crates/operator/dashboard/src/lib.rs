@@ -50,6 +50,8 @@ pub struct Upgrade {
     pub add_kbps: f64,
     /// The share of the demand that the links carry now, and would then.
     pub supply: [f64; 2],
+    /// Its lead is within the noise of a reading.
+    pub is_close: bool,
 }
 
 /// The network being watched.

@@ -129,7 +129,10 @@ export function showDraining({ links, refused }, upgrade, actions) {
 }
 
 /** @param {Upgrade} upgrade */
-function advise({ link, add_kbps, supply }) {
+function advise({ link, add_kbps, supply, is_close }) {
   const [now, then] = supply.map((share) => Math.floor(100 * share));
-  return `Upgrade ${format.subject(link)} first: ${format.kbps(add_kbps)} more takes supply from ${now}% of demand to ${then}%.`;
+  const gain = `${format.kbps(add_kbps)} more takes supply from ${now}% of demand to ${then}%`;
+  return is_close
+    ? `No one link stands out, so the next reading may name another. On ${format.subject(link)}, ${gain}.`
+    : `Upgrade ${format.subject(link)} first: ${gain}.`;
 }

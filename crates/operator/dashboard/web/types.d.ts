@@ -133,6 +133,7 @@ interface Upgrade {
   link: [string, string];
   add_kbps: number;
   supply: [now: number, then: number];
+  is_close: boolean;
 }
 
 interface Route {

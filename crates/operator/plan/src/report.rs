@@ -58,6 +58,15 @@ pub struct PhasePlan<'a> {
     pub study: Option<Study<'a>>,
 }
 
+impl PhasePlan<'_> {
+    /// Whether the best upgrade leads the next, or none at all, by more than rates that were measured can be off.
+    pub fn has_clear_upgrade(&self) -> bool {
+        const NOISE: f64 = 0.1;
+        let supply = |rank: usize| Some(self.study.as_ref()?.upgrades.get(rank)?.supply);
+        supply(0).is_some_and(|best| best > supply(1).unwrap_or(self.supply) * (1.0 + NOISE))
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct ShortagePlan<'a> {
     /// Those of every separate shortage, where the bottleneck is only the worst.

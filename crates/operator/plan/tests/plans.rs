@@ -150,3 +150,18 @@ fn second_lanes_take_a_32nd_of_each_key_the_long_way_round() {
     let both = [bound(&links, &demands), keybraid_plan::bound_with_second_lanes(&links, &demands)];
     assert_eq!(both.map(|it| it.lower.round()), [101.0, 32.0]);
 }
+
+#[test]
+fn an_upgrade_is_no_clear_choice_among_links_that_are_alike() {
+    let is_clear = |slowed: &[(usize, f64)]| {
+        let traffic = "traffic = [{ from = 'a', to = 'd', pairs = 300 }]";
+        let mut diamond = scenario(&["ab", "bd", "ac", "cd"], traffic);
+        slowed.iter().for_each(|&(link, share)| diamond.network.links[link].kbps *= share);
+        let phase = Plan::new(&diamond, OPTIONS).phases.remove(0);
+        assert!(!phase.study.as_ref().unwrap().upgrades.is_empty());
+        phase.has_clear_upgrade()
+    };
+    assert!((0..4).all(|link| !is_clear(&[(link, 0.99)])));
+    assert!(!is_clear(&[(0, 0.5), (3, 0.49)]));
+    assert!(is_clear(&[(0, 0.5), (3, 0.99)]));
+}
