@@ -17,6 +17,8 @@
 **Fix.** The destination's ten minutes are shared out. The run that binds a key gives it up after 570 s, and an heir, which cannot know its age, has 30 s to issue or renumber it.
 Takeovers in a row, or one that waits long for its witnesses, can still outlast that. So an inherited key is also issued as `Promise::Renewed`, and is sent again if its destination drops it.
 
+Since [K2441](K2441.md), a key whose stored age is over 570 s is not inherited. That age is only a lower bound, so the rest stays.
+
 Storing the age in the pledge was not taken. The standby would also need to know when each record reached it, and a hand-over's list would need a new message.
 `Renewed` alone is not enough: with a dead relay the key cannot be sent again.
 

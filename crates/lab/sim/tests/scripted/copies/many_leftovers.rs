@@ -187,7 +187,7 @@ fn a_key_that_has_come_back_expires_and_stays_away() {
         let pair = odd(&Pair::new(1, from, to));
         let net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
         let mut story = Story::on(net, &[A], std::slice::from_ref(&pair));
-        // As after a restart, the key gets a whole lifetime from its return.
+        // The key gets a whole lifetime from its return.
         story.net.wait(60 * SECOND);
         story.heal();
         let key = story.keys[0].keys[0].1.clone();
@@ -195,6 +195,21 @@ fn a_key_that_has_come_back_expires_and_stays_away() {
         story.net.wait(700 * SECOND);
         assert_eq!(story.reply(&pair, 0).err(), Some(Denied::NotFound));
     }
+}
+
+/// The first key is 15 s old by the time that the last is issued.
+#[test]
+fn a_key_that_comes_back_would_keep_its_age() {
+    let pair = odd(&Pair::new(1, A, B));
+    let net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
+    let mut story = Story::on(net, &[A], &vec![pair.clone(); 75]);
+    story.heal();
+    story.net.wait(10 * SECOND);
+    assert!(story.reply(&pair, 74).is_ok());
+    let is_served = story.reply(&pair, 0).is_ok();
+    keybraid_bugs::open_bug("K3662", "a whole lifetime", || {
+        assert!(!is_served, "it has had a whole lifetime again")
+    });
 }
 
 /// Only one node goes back, to before the key or to empty disks, so its peers know that the key has ended.

@@ -1,5 +1,6 @@
 //! No restart, lost disk or move gives a key more time, and none gives it less.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::AFTER_0_5;
 use keybraid_core::{Limits, MILLISECOND, Micros, SECOND, Served};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
@@ -196,4 +197,32 @@ fn before_finalise_a_restart_starts_a_keys_time_again_and_afterwards_none_does()
     net.wait(10 * SECOND);
     net.restart(&nodes, DiskFate::Kept);
     keys.assert_end(&mut net, &pair, 5);
+}
+
+/// Whether any of some keys is served just after its end. Their source looks for expired ones only once a second.
+fn is_served_late(restarts_slaves_node: bool) -> bool {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
+    let pair = Pair::a_to_b();
+    let keys = [(); 4].map(|()| {
+        net.wait(250 * MILLISECOND);
+        (net.ask(&pair).unwrap(), net.now() + 20 * SECOND)
+    });
+    net.wait(17 * SECOND);
+    net.restart(&Vec::from_iter(restarts_slaves_node.then_some(B)), DiskFate::Kept);
+    keys.iter().any(|(keys, end)| {
+        net.wait(end + 20 * MILLISECOND - net.now());
+        net.collect(&pair, keys).is_ok()
+    })
+}
+
+/// K3660.
+#[test]
+fn a_slaves_node_serves_no_key_past_its_end_that_it_has_yet_to_be_told_of() {
+    assert!(!is_served_late(false));
+}
+
+#[test]
+fn nor_would_one_that_has_just_started() {
+    let is_served = is_served_late(true);
+    open_bug("K3661", "past its end", || assert!(!is_served, "a key was served past its end"));
 }

@@ -250,7 +250,11 @@ impl Ledger {
         let Some(account) = self.accounts.find_account_mut(stock).filter(|_| stock.source != env.me()) else {
             return false;
         };
-        let must_wait = account.expiring.holds_up(env, untagged);
+        let held =
+            account.entries.get(&untagged).filter(|held| held.stored.key.is_some() && !stock.is_for_guests());
+        let age = held.map(|held| account.terms.age(env.now, held));
+        let is_over = age.is_some_and(|age| age.is_issued && age.micros / SECOND >= age.lifetime_s);
+        let must_wait = account.expiring.holds_up(env, untagged, is_over);
         if account.expiring.has_questions() {
             self.sweeps.due.has_word.insert(stock);
             env.wake_at(env.now + 1);

@@ -1,7 +1,8 @@
 //! Keeps a destination from serving the keys of an expired backlog that its source has yet to finish.
 //!
-//! Only the source knows a key's age, and it ends a backlog at the pace of the line. So it first says how far the expired
-//! keys go. A call for any key up to there waits while the destination asks about it, since a retry may have renewed it.
+//! Only the source ends a key, and it ends a backlog at the pace of the line. So a call waits while the destination asks
+//! about any key that is over by its own [count](super::ages). That may have missed time, so a source also says how far
+//! the expired keys of a backlog go.
 //! One that has expired then ends before all others. None of this is stored, and none outlasts the session.
 
 use std::collections::BTreeMap;
@@ -67,9 +68,9 @@ impl Expiring {
     }
 
     /// At the destination, for a call that names this key.
-    pub fn holds_up(&mut self, env: &Env, untagged: KeyId) -> bool {
+    pub fn holds_up(&mut self, env: &Env, untagged: KeyId, is_over: bool) -> bool {
         // A key that this run or the last has just offered may be with its master, so its slave must have it too.
-        if untagged > self.up_to
+        if !is_over && untagged > self.up_to
             || env.now < self.offered_at.max(env.started_at) + Fates::OFFER_NEEDS
             || self.unanswered_since.is_some_and(|since| env.now >= since + PATIENCE)
         {
@@ -113,6 +114,7 @@ impl Ledger {
     pub fn on_expired(&mut self, env: &Env, stock: StockId, answers: Vec<(KeyId, bool)>) {
         let expiring = &mut self.account(stock).expiring;
         expiring.unanswered_since = None;
+        expiring.waits.retain(|_, (_, until)| env.now < *until + PATIENCE);
         for (untagged, has_expired) in answers {
             expiring.waits.entry(untagged).and_modify(|wait| *wait = (has_expired, env.now + ANSWER_LASTS));
         }
