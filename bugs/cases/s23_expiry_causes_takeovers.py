@@ -1,7 +1,7 @@
 """A backlog of keys expires after a takeover, and causes no other.
 
-At a site with a standby, 100 pairs leave 3,584 keys each uncollected. The active machine is killed and started again,
-which gives them all one age. A further takeover would renew them all.
+At a site with a standby, 100 pairs leave 3,584 keys each uncollected. The active machine is killed and started again.
+The keys keep their ages, so they expire as fast as the site could issue them.
 """
 
 import os
@@ -13,7 +13,7 @@ PAIRS, CALLS, LIFETIME_S = 100, 28, 40
 
 
 @bug("S23", "fixed", seconds=60, cores=4)
-def one_age_for_all() -> Faults:
+def after_a_takeover() -> Faults:
     masters, slaves = [f"m{n}" for n in range(PAIRS)], [f"s{n}" for n in range(PAIRS)]
     with up(diamond(100, [*masters, *slaves], standbys=["west"])) as net:
         west = net.machines_of("west")
@@ -22,13 +22,12 @@ def one_age_for_all() -> Faults:
             return sum(net[name].total(metric) for name in west)
 
         net.set_limits("west", key_lifetime_s=LIFETIME_S)
-        last = {}
+        last, expiry = {}, now() + LIFETIME_S
         for master, slave in zip(map(net.client, masters), slaves):
             for _ in range(CALLS):
                 last[master.app, slave] = master.issue(slave, number=128)[-1:]
             master.close()
         standby, active = sorted(west, key=lambda name: net[name].is_active())
-        expiry = now() + LIFETIME_S
         net.kill(active)
         wait_for("the takeover", net[standby].is_active)
         net.start(active)
