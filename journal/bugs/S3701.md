@@ -23,6 +23,6 @@
 
 **Fix.** After a second of fetching, the recorder sends [digests of the tokens](../decisions/serving-before-the-deeds.md) in place of the deeds of keys for other nodes. The site then serves, and fetches those deeds in small pages. Only a call whose token has such a digest waits for them. [S3760](S3760.md) is what is left.
 
-**Cost.** A retry waits a little longer than before. If the recorder dies meanwhile, those retries wait until it is back, retired or given up. Two messages have new fields, which release 0.5.0 ignores.
+**Cost.** A retry waits a little longer than before. If the recorder dies meanwhile, those retries wait until it is back, retired or given up. It works only after `finalise` ([W3880](W3880.md)).
 
 **Tests.** Both in `crates/lab/sim/tests/scripted/backlogs/lost_disks.rs` fail without it. The tester's script was served after 3.2 s on real processes.

@@ -6,7 +6,7 @@ use keybraid_sim::world::{DiskFate, Fault};
 
 use super::{rich, with_token};
 use crate::net::*;
-use crate::recovery::estates::is_retried;
+use crate::recovery::estates::{is_retried, set_protocol};
 
 fn call(token: u128) -> Pair {
     with_token(&Pair::a_to_b(), token).with(|it| (it.count, it.key_bytes) = (128, 16))
@@ -106,4 +106,23 @@ fn a_backlog_within_a_site_would_not_hold_up_its_other_pairs() {
     net.wait(10 * SECOND);
     let waits = net.status(A).machine.awaits_admission && net.ask(&Pair::new(1, A, B)).is_err();
     keybraid_bugs::open_bug("S3760", "serves nobody", || assert!(!waits, "it serves nobody after 10 s"));
+}
+
+/// W3880. Release 0.5.0 may yet run on this disk or a copy of it, and would take that for one with every deed.
+#[test]
+fn before_finalise_a_site_serves_only_once_it_has_every_deed() {
+    let mut net = rich();
+    set_protocol(&mut net, keybraid_core::wire::AFTER_0_5 - 1);
+    net.world().reconfigure(A, |config| config.limits.quota_keys = 1 << 20);
+    for token in 1..=100 {
+        net.wait(25 * MILLISECOND);
+        net.ask(&call(token)).unwrap();
+    }
+    net.wait(3 * SECOND);
+    net.begin(Fault::Line(
+        Conditions { mbit_s: Some(2.0), ..Conditions::default() }.at(Place::Sites(vec![A])),
+    ));
+    net.restart(&[A], DiskFate::Empty);
+    net.within(60 * SECOND, |net| net.try_ask(&Pair::new(1, A, B)).is_some_and(|reply| reply.is_ok()));
+    assert!(!net.status(A).machine.awaits_admission, "it serves from a disk that lacks deeds");
 }
