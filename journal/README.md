@@ -184,6 +184,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [last-check-scripts-0.5.0](reviews/last-check-scripts-0.5.0.md): the older scripts, the audit, installing, and the switches that are off.
 - [checks-to-restore](reviews/checks-to-restore.md): each check that is loose, fails by chance or was never run.
 - [changed-checks-after-0.5.0](reviews/changed-checks-after-0.5.0.md): a model's reading of every check that has changed since.
+- [changed-checks-at-the-limits](reviews/changed-checks-at-the-limits.md): which checks the fixes at the limits made weaker, and what restores each.
 
 ## Measurements
 
