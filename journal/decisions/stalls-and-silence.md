@@ -58,3 +58,24 @@ The model has no restart of the active machine and no pledge. The fault search h
 | How does a view grow? | A last field, which is inside other records | A third tag of its last `Option`, so a view with no heir keeps its bytes |
 | Does a wide quorum need both machines? | Always, as beside a standby. A dead standby and then restarted witnesses would stop the site for a second longer than before. | Only with under three witnesses, as at a guarded site |
 | Is a site with an heir covered? | Yes. But the heir may be dead, and a rolling restart goes by that. | No |
+
+### What failed
+
+| First try | What went wrong | Now |
+|---|---|---|
+| A link gives the heir up only once a booking waits for pad | A grant that waited made the link look empty, so no booking came, and other sites' calls got `shortage`. With silent deaths of standbys, 7 of 500 seeds missed rekeys. | Any grant gives it up, and so does a link that is nearly empty |
+| Only the recorder confirms, until the next view | [S3820](../bugs/S3820.md) | So does an heir that is back |
+| A machine gives the heir up unless its disk has taken 100 ms, or its recorder has failed | A hung disk or a deaf line makes calls wait, which gave the heir up sooner than either was found | Its disk must have worked lately, and its recorder owe no answer |
+
+The wrong guess was that every stock has a second of keys ready. None is topped up until its links hold 5 s, so in a young or short network most stalls with calls cost the heir ([S3620](../bugs/S3620.md)).
+
+### On real processes
+
+Each ran once, with the heir, on a shared host with a load of about 130. So they show no gain or loss.
+
+| Run | Missed |
+|---|---|
+| Half of a peak of 13,146 a second, with tokens: a kill and a pause of each site | 8 of 170,934, all in the first kill |
+| The same: two hung disks | None |
+| The same: stalls of the active machine for 30, 60, 100 and 150 ms | 740, 0, 0 and 46. The first is not traced. |
+| `drill takeovers --standbys --seed 8832 --head-start 15 --duration 45` on 12 cores | 3,109 of 135,000, with 12 takeovers for 12 kills. `bc15efe4` missed 1,982 with 18. The generator itself ran up to 170 and 122 ms late. |
