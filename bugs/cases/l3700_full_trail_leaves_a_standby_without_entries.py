@@ -6,7 +6,7 @@ West's standby is away for longer than west's trail lasts. In the control the tr
 
 import re
 
-from bugs.rig import Faults, bug, bundle, sites, stage, within
+from bugs.rig import Faults, bug, bundle, sites, stage, wait_for, within
 from bugs.rig.machine import set_table
 
 
@@ -35,6 +35,7 @@ def as_the_standby_returns(control: bool) -> Faults:
         net.settle()
         net.stop("west.standby")
         latest = serve(750)[-20_000:]
+        wait_for("west to drop the early entries", lambda: control or export("west")[0].isdisjoint(early))
         held, before = export("west")
         stage(held.issuperset(latest) and (control or held.isdisjoint(early)), "west has dropped only the early entries")
         net.start("west.standby")

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use keybraid_config::NodeSettings;
-use keybraid_config::admin_api::{METRICS_PATH, SERVING_PATH, SYNCED_PATH};
+use keybraid_config::admin_api::{METRICS_PATH, READY_PATH, SERVING_PATH, SYNCED_PATH};
 
 use super::editions::{hang, until_shut_out};
 use super::*;
@@ -75,10 +75,12 @@ async fn a_machine_whose_token_is_slow_rejoins() {
     let file = fleet.folder("east").join("node.toml");
     let settings = NodeSettings::parse(&fs::read_to_string(file).unwrap()).unwrap();
     until("it listens", async || TcpStream::connect(settings.monitor_listen.unwrap()).is_ok()).await;
-    let rejoins = async {
-        while !passes(&fleet, "east", SYNCED_PATH) {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(120), rejoins).await.expect("east does not rejoin");
+    for path in [READY_PATH, SYNCED_PATH] {
+        let rejoins = async {
+            while !passes(&fleet, "east", path) {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), rejoins).await.expect("east does not rejoin");
+    }
 }
