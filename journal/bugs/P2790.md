@@ -1,7 +1,5 @@
 # P2790: in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing supply.
 
 **Promise.** RTE11, which allows 3%. **Takes** plain use: a lasting shortage on links that also carry critical traffic.
@@ -16,8 +14,13 @@
 2. `is_worthwhile` (`policy/router.rs`) forbids the next trunk, as too dear.
 3. After one refusal, `for_requests` (`policy/lots.rs`) asks for 128 bytes, so the stock no longer counts as slight.
 
-**Fix.** Critical lots come out of a purse, refilled at the class's mean rate. A slight stock may borrow held key, detour, and ask for one key. With `supply-limits.patch`, 4 of 2,319 were refused on four fresh seeds, and no critical rekey.
+**Fix.**
 
-**Elsewhere.** P2791, P2796, and by reading P1221.
+1. The critical class's floor is an account. That class's lots come out of it, and it is refilled at the class's mean rate, so they no longer move what normal stocks may draw on.
+2. A link that rations keeps 0.6 s for stocks that get little. That and its savings now lie above the critical floor, which used to swallow them. Nothing is lent from the key that is held for a cut.
+3. Such a stock may take a dear detour, and asks for one key after a refusal.
+4. A slow stock whose links are short fetches its next call's key between calls.
 
-**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.
+**Cost.** A link in a shortage keeps up to about 3 s more, once. A slow stock may hold one call's keys that nobody asks for. [The decision](../decisions/refusing-while-there-is-key.md) has the figures.
+
+**Test.** `beside_critical_pairs_those_that_ask_for_under_half_of_a_share_are_served`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 53 of 584 without the fix, and none with it. A deep overload of a whole network still refuses more than 1%, which is [P3640](P3640.md).

@@ -1,7 +1,5 @@
 # P2792: a bulk pair is refused while a longer path has key that nobody wants
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing supply.
 
 **Promise.** B7, and RTE17: bulk gets the inflow that others leave.
@@ -14,8 +12,10 @@
 
 **Cause,** traced, and confirmed by freeing only bulk's detours. `Quote::price` (`policy/price.rs`) counts the key above the normal floor. So a link can be the cheapest while all its key is under bulk's floor. `is_worthwhile` (`policy/router.rs`) then allows a detour 15% for each second above bulk's floor. But that floor trails the level by 4 s until it reaches 9 s, so a path that costs two thirds more is allowed only on credit until then.
 
-**Fix.** Bulk that gives way may take a path on which no link rations anyone. With `supply-limits.patch` this seed holds, and four fresh ones refuse 38 in all, against 343.
+**Fix.** Bulk that gives way may take a path on which no link rations anyone.
+
+**Cost.** Such a path burns more key, on links that have it to spare.
 
 **Elsewhere.** P2796 is the same mistake in bulk's ration.
 
-**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.
+**Test.** `bulk_takes_a_longer_path_whose_key_nobody_wants`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 124 without the fix.

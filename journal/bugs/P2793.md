@@ -1,7 +1,5 @@
 # P2793: in a shortage, a modest pair with large keys loses a third or more of them
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing supply.
 
 **Promise.** RTE11: those who ask for little, or seldom, are served.
@@ -17,8 +15,8 @@
 1. `served_per_second` (`policy/demand.rs`) counts the coming key over 10 s, so it claims 102 bytes a second.
 2. `slightness` (`policy/admission.rs`) is set against a fixed 12 bytes a second, and not against the link's ration.
 
-**Fix.** Count a key over the time since the stock was last served, as `Fairness::enter` does for pairs. Lend to any stock under half of the ration. A trial of the first, with `slight_bytes_per_s=40`, refused 3 of 90. Either alone refused 24% or more.
+**Fix.** A shipment counts over the time since its stock was last served, up to 160 s. Any stock under half of the ration may borrow half of what a slight one may. Lending it all let greedy stocks empty the savings while the ration was still too loose. A slow stock whose links are short also fetches its next call's key between calls, from its second call on.
 
-**Elsewhere.** By reading, a pair that seldom asks for a batch.
+**Cost.** Greedy stocks lose what these pairs now get. A pair's first two calls still depend on what the links hold at that moment.
 
-**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.
+**Test.** `modest_pairs_with_large_keys_are_served_in_a_shortage`, in `crates/lab/sim/tests/scenarios/refusals.rs`. It allows five refusals over five seeds, where there were 104 without the fix.

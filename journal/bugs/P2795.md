@@ -1,7 +1,5 @@
 # P2795: on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing supply.
 
 **Promise.** B7 and B8. **Takes** plain use: a shortage, on lines of 25 to 30 ms between all nodes.
@@ -12,8 +10,8 @@
 
 **Cause,** by reading. `Ration::holds` (`stock/source/ration.rs`), W210's fix, answers calls from bound keys only if four round trips to the destination exceed 200 ms. Here that is false, so calls wait for a shipment. But its booking goes hop by hop, and the reply takes more time still: a rekey from stock already takes 62 ms. A call whose time runs out is named for its last wait (`awaited_by`, `stock/source/mod.rs`).
 
-**Fix.** Decide by the measured time from ordering key to the reply, and not by four round trips. Say `shortage` for any call that found the stock empty while it was short. Neither was tried.
+**Fix.** Calls are answered from bound keys if two fetches, by the measured time of a booking, would outlast a call. That begins as soon as routing refuses the stock's order ahead, and no longer waits for a call to go without. Only a pair that seldom asks still waits for a shipment.
 
-**Elsewhere.** By reading, slow disks lengthen the same wait, and S88's `overloaded` may be this.
+**Cost.** In a shortage, a call that might have been served after 180 ms is refused at once. The rule lasts 2 s after routing last had too little, where it lasted 1 s.
 
-**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.
+**Test.** `a_shortage_on_lines_of_30_ms_is_told_at_once_and_makes_no_rekey_late`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Without the fix its scenario had 59 late rekeys and 92 slow refusals.

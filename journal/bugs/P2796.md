@@ -1,7 +1,5 @@
 # P2796: bulk is refused at 90% of the bound, although every link holds two minutes of key
 
-**Known issue.** No fix has landed.
-
 **Found by** a model testing supply.
 
 **Promise.** B7. **Takes** plain use: critical and bulk traffic that start together.
@@ -10,10 +8,10 @@
 
 **Expected** no refusal. **Got** 38 to 84 bulk rekeys refused, in 4 of 5 seeds. With the critical pairs made normal, 5 of 5 held. A hub and a grid showed it too, for up to 19 s. With a head start of 20 s, all three refused 73 to 253 rekeys, for up to a minute. With 1,200 s, none did.
 
-**Cause.** Traced: each refusal sampled came from `Pace::admits`, with a ration of 1 to 24 bytes a second. `policy::ration` (`policy/router.rs`) takes the least ration on the cheapest path, and holds the whole stock to it without trying another path. Guessed: that link rations because `ForCritical::review` (`policy/held.rs`) has just taken up to half of its reserve, which closes bulk's window.
+**Cause.** Traced: each refusal sampled came from `Pace::admits`, with a ration of 1 to 24 bytes a second. `policy::ration` (`policy/router.rs`) takes the least ration on the cheapest path, and holds the whole stock to it without trying another path. That link rationed because it had just begun to hold half of its reserve for the critical class. `kept_from_bulk` lowered bulk's mark by as much, but then raised it again to trail the level from before the hold. So bulk's window was shut. On thinner links the hold took the same key from under bulk's gap.
 
-**Fix.** No ration binds a stock that has a path with key for it and no ration. With `supply-limits.patch` this seed holds, and four fresh ones refuse 3 in all, against 154. The cases with 20 s remain. For those, the hold should grow only out of surplus inflow.
+**Fix.** Key that is newly set aside comes out of the mark and the gap, and not out of bulk's window. No ration binds a stock that has a path with key for it and no ration.
 
-**Elsewhere.** P2792 and P2790.
+**Cost.** As critical traffic starts, bulk can draw on up to a window of key that normal traffic would have had.
 
-**Test.** `bugs/cases/p2790_refused_although_there_is_key.py`.
+**Test.** `bulk_that_starts_beside_critical_pairs_on_full_links_is_served`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 84 without the fix. On links with only 20 s of key some bulk is still refused, which is [P3641](P3641.md).

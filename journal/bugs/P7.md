@@ -44,5 +44,7 @@ The test still needs savings: over its eight loads it allows 32 pairs of sites t
 
 The band kept the classes in order as the next rush began, so none of those was kept. Credit at overdrawn links ended the early refusals, but took from bulk's fair share.
 
+A link now forgets its ration as soon as refusals ease, as [P2791](P2791.md) tells. That does not end the hub's refusals, which come minutes later, with a dip in its links' rates.
+
 **Test.** `second_lanes_do_not_starve_the_pairs_that_need_their_links` in `scenarios/slow_links.rs`, and `bulk_is_served_on_young_links` in `scenarios/classes.rs`.
 `bugs/cases/p7_refused_with_ample_supply.py` has both rushes, and the early refusals at loads of 0.98, 0.99 and 1.

@@ -1,11 +1,13 @@
 # S3593: after every node is restored, a shielded pair that asks for batches can get only `shortage` for over 30 s
 
-**Known issue.** In one simulated run, a shielded pair that asks for 20 keys of 512 bits got no keys in the 30 s after the last fault.
-
 **Found by** the fault search, on seed 91410874, one of 11,000 ordinary seeds. A ring of seven has every disk put back, a link retired and three links' devices replaced, and the pair's slave moves.
 
 **Promise.** Service returns after the last fault.
 
-**Cause.** Not traced, and it is not known whether service returns later. It looks like [S88](S88.md). The seed passes on 0.5.0 and `93bc404b`, and fails from `9e154a56`. Any change of timing redraws a seed, so it may be older.
+**Cause,** traced. It needs no fault. Bulk gives way only on a link that has carried a higher class. Here shielded bulk kept the ring's thinnest link at about 1.6 kB above its hold, and the normal pair needed a shipment of over 1 kB above its floor. It was refused at its source, so the link never saw it, and bulk never gave way. On a plain diamond, a flood of bulk refused 75% to 83% of a normal pair's keys of 8,192 bits.
 
-**Test.** `a_seed_of_s3593_still_leaves_a_pair_without_keys` in `crates/lab/sim/tests/search.rs`.
+**Fix.** While bulk is being refused more than a fifth, it leaves the largest key and 0.6 s, even where no higher class has been seen.
+
+**Cost.** A flood loses that key once.
+
+**Tests.** `a_flood_of_bulk_leaves_room_for_a_normal_pair_with_large_keys`, in `crates/lab/sim/tests/scenarios/refusals.rs`, has the diamond, which was refused so without the fix. `the_seed_of_s3593_passes` is in `crates/lab/sim/tests/search.rs`.

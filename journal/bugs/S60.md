@@ -1,6 +1,6 @@
 # S60: large keys that follow a moved slave can fill a thin link
 
-**Known issue.** Large keys that follow a critical slave after a move can fill a thin link for over 30 s, and lower classes get `shortage` meanwhile.
+**Limit of the design.** Large keys that follow a critical slave after a move can fill a thin link for over 30 s, and lower classes get `shortage` meanwhile.
 
 **Found by** the fault search, in 26,000 fresh seeds. It is fixed for nine of the ten, and **open** for 770010878.
 
@@ -19,5 +19,7 @@ So that critical slave gets 503 for its last keys until 36 s after the last faul
 Lower classes get `shortage` at once meanwhile. To serve them sooner would be to keep a critical slave from acknowledged keys, against the order of the classes. The search's limit was left as it is.
 
 Keys that go again now take parts of up to 512 bytes where a link has that, and not 32. The slave then gets its keys within the limit, but lower classes still wait beyond it.
+
+A key that its slave asks for goes before any new one, by decision. Only keys that nobody has asked for are [held to half of a link](S76.md).
 
 **Tests.** `a_call_that_lacks_one_pad_does_not_waste_the_other` in `scripted/keepers.rs`. `a_thin_link_would_serve_lower_classes_while_keys_follow_a_slave` in `scripted/restoring.rs` stages what is left, and is expected to fail.

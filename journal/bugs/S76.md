@@ -1,7 +1,5 @@
 # S76: after a lost disk, keys that are sent again can fill a thin link
 
-**Known issue.** After a site on a thin link loses a disk, sending its keys again can leave other pairs with `shortage` for 30 s or more.
-
 **Found by** a model running fresh seeds of the fault search, in seed 940000104. It has not been shown on real processes.
 
 **How it showed.** A site with one link, of 3.2 kB a second, had two critical pairs within itself that took 20 kB a second. Faults left it without its standby's cover, so their keys went to a keeper, which drained the link. It then lost a disk.
@@ -24,6 +22,8 @@ Keys that go again also take larger parts, which spend less on check values. Let
 
 **Cost.** Where a link needs over 15 s for them, the oldest of those keys have one copy until bulk can go. A slave that asks for one still gets it at any price.
 
-**Still open.** The seed now recovers after 18 s, and must pass. But keys that no slave has been sent still go at any price, for as long as they take, since a second lost disk would lose them. And stocks can have their 15 s one after another, as in seed 97003766.
+**The rest.** Keys that no slave had been sent still went at any price, for as long as they took. They now take half of the rate of a path's thinnest link once the path holds under 10 s of key, after a first 5 s of it. Beyond that they take what leaves 5 s for any call. So an idle link still gives them all its inflow. A key that a slave asks for goes first, at any price.
 
-**Tests.** `a_site_on_a_thin_link_…` in `scripted/restoring.rs` shows the fix, and `a_thin_link_would_serve_live_calls_…` is expected to fail.
+That costs time with one copy: up to twice as long, on a thin link that other pairs keep busy. Each stock paces itself, so several can still fill a link, which is [S3642](S3642.md).
+
+**Tests.** `a_site_on_a_thin_link_…` and `a_thin_link_serves_live_calls_while_it_carries_second_copies`, in `scripted/restoring.rs`. The second got `shortage` until this fix.

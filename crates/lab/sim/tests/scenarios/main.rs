@@ -9,6 +9,7 @@ mod lines;
 mod long_runs;
 mod power_feeds;
 mod recipes;
+mod refusals;
 mod satellites;
 mod scarcity;
 mod shortages;

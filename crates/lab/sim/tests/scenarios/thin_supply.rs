@@ -93,6 +93,7 @@ fn each_flow_of_bulk_on_an_overloaded_grid_would_get_most_of_its_fair_share() {
     let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
     let least = report.shortages[0].least_fair_share.as_ref().unwrap().fraction;
+    assert!(least >= 0.35, "one got {least} of its share");
     keybraid_bugs::open_bug("P2797", "of its share", || {
         assert!(least >= 0.8, "one got {least} of its share")
     });

@@ -138,7 +138,7 @@ fn a_site_on_a_thin_link_serves_again_within_30_s_of_losing_its_disk() {
 
 /// The link makes 3.2 kB a second, and 128 kB of keys are uncollected.
 #[test]
-fn a_thin_link_would_serve_live_calls_while_it_carries_second_copies() {
+fn a_thin_link_serves_live_calls_while_it_carries_second_copies() {
     let refusal_after = |disk| {
         let mut net = Net::cold_on(&[(A, R1, 25.4), (R1, R2, 99.0), (R2, R3, 99.0), (R3, R1, 99.0)]);
         let batch = Pair::new(1, A, R2).with(|it| (it.count, it.key_bytes) = (16, 64));
@@ -152,8 +152,24 @@ fn a_thin_link_would_serve_live_calls_while_it_carries_second_copies() {
         refusal(&net.ask(&batch))
     };
     assert_eq!(refusal_after(DiskFate::Kept), None);
-    let refused = refusal_after(DiskFate::Empty);
-    keybraid_bugs::open_bug("S76", "Some(Shortage)", || assert_eq!(refused, None));
+    assert_eq!(refusal_after(DiskFate::Empty), None);
+}
+
+/// The same, if the keys are those of three stocks.
+#[test]
+fn a_thin_link_would_serve_live_calls_while_it_carries_the_second_copies_of_several_stocks() {
+    let mut net = Net::cold_on(&[(A, R1, 25.4), (R1, R2, 99.0), (R2, R3, 99.0), (R3, R1, 99.0)]);
+    let batches = [(1, R1), (2, R2), (3, R3)]
+        .map(|(number, to)| Pair::new(number, A, to).with(|it| (it.count, it.key_bytes) = (16, 64)));
+    net.wait(10 * SECOND);
+    for batch in batches.iter().cycle().take(150) {
+        net.ask(batch).unwrap();
+        net.wait(SECOND / 2);
+    }
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(30 * SECOND);
+    let refused = refusal(&net.ask(&batches[1]));
+    keybraid_bugs::open_bug("S3642", "Some(Shortage)", || assert_eq!(refused, None));
 }
 
 /// A critical pair within a site with a standby has left 100 kB of keys, which cost no link key. Its slave moves, and asks for

@@ -6,7 +6,7 @@ use crate::policy::{MAX_LOT, Size};
 use crate::stock::context::Context;
 use crate::stock::shared::Shared;
 use crate::stock::supply::shipping::Purpose;
-use crate::{MILLISECOND, Micros, SECOND};
+use crate::{MILLISECOND, Micros, Priority, SECOND};
 
 /// Large lots that left together would hold up requests at every node on their way.
 const AFTER_LARGE_LOT: Micros = 10 * MILLISECOND;
@@ -22,7 +22,9 @@ impl Supply {
     /// Whether a top-up is due with no request to prompt it.
     pub fn is_top_up_due(&self, now: Micros, announced_bytes: u64) -> bool {
         now >= self.next_top_up
-            && (self.put_off_at_level.is_some() || self.demand.lacks_hinted(now, announced_bytes))
+            && (self.put_off_at_level.is_some()
+                || self.lacks_next_key
+                || self.demand.lacks_hinted(now, announced_bytes))
     }
 
     /// `bound_bytes` are those of the usual sizes, and `announced_bytes` those of the size that `status` counts.
@@ -48,7 +50,15 @@ impl Supply {
             (self.put_off_at_level, self.next_top_up) = (Some(low_water), now + LET_BURST_PASS);
             return;
         }
-        let Some((purpose, size)) = self.wish(cx.env, shared, announced, lacking) else { return };
+        let tuning = cx.env.config.limits.tuning;
+        let next_call = self.demand.for_next_call(tuning, now);
+        self.lacks_next_key = shared.id.grade.priority == Priority::Normal && held < next_call;
+        let next_key = self
+            .lacks_next_key
+            .then(|| (Purpose::Working, self.demand.for_next_key(tuning, now, next_call - held)));
+        let Some((purpose, size)) = next_key.or_else(|| self.wish(cx.env, shared, announced, lacking)) else {
+            return;
+        };
         if let Ok(route) = self.route(cx, shared, size, None)
             && !self.second_path.holds_up_top_up(now)
             && (route.second.is_some() || purpose == Purpose::Working)
@@ -58,6 +68,9 @@ impl Supply {
                 // Lots must still leave faster than they are used, or every request waits for one.
                 let lasts = f64::from(route.bytes) / self.demand.per_second(now) * SECOND as f64;
                 self.next_top_up = now + AFTER_LARGE_LOT.min((lasts / 2.0) as Micros);
+            }
+            if self.lacks_next_key {
+                self.next_top_up = now + SECOND;
             }
             self.ship(cx, shared, route, purpose, 0);
         } else if lacking > 0 {

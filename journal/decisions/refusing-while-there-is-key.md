@@ -1,0 +1,71 @@
+# Shortages with three classes and mixed key sizes
+
+The rules before these are in [lots-and-bulk.md](lots-and-bulk.md) and [explicit-ration.md](explicit-ration.md). They were chosen with one class and one size of key.
+With more, quiet pairs lost a tenth of their rekeys ([P2790](../bugs/P2790.md), [P2793](../bugs/P2793.md)), refusals outlasted a rush ([P2791](../bugs/P2791.md)), and bulk was refused beside spare key ([P2792](../bugs/P2792.md), [P2796](../bugs/P2796.md)).
+
+## Method
+
+All figures are simulated. Beside those bugs' own scenarios there were generated meshes, grids, hubs and halves of 14 nodes and 160 pairs. Of their flows 15% are critical and 15% bulk, with keys of 128 to 2,048 bits.
+Networks 1 and 2 of each shape chose the rules, with a few runs on 3 and 4. Networks 7 and 8 are under [Results](#results).
+
+| Case | Load, as a part of the bound |
+|---|---|
+| Deep and mild | 1.7 and 1.35 for 130 s. Forty more pairs of sites ask for 3 to 24 bytes a second. |
+| Rush | 0.88, with the lower classes doubled from 5 s to 60 s of 110 |
+| Ample | 0.9 for 60 s, after a head start of 20 s |
+
+Runs are chaotic. A count of late refusals can double with the seed, so only large gains below are sure.
+
+## What was kept
+
+Each row adds to those above it.
+
+| Change | Its gain |
+|---|---|
+| The critical floor is an account; slight stocks borrow, detour and ask for one key | P2790, on three seeds: 241 quiet refusals became 1 |
+| Bulk may take a path that rations nobody | P2792: 38 left on three seeds. Ample: 444 became 277. |
+| Key that is newly set aside comes out of bulk's gap | Ample: 277 became 99 |
+| Bulk's mark is lowered from the level after the hold | P2796: the last 3 |
+| A claim counts over the stock's wait, and stocks under half of the ration borrow | P2793: 65 became 10. Mild: 274 quiet refusals became 65. |
+| The ration counts only key beyond one usual shipment | P2797: worst flows of 16%, 34% and 39% became 66%, 79% and 78% |
+| A link forgets its ration once refusals ease, and savings lie above the critical floor | P2791: 159 refusals from 5 s after the rush became 20 |
+| A seldom refused stock may take a detour with no more scarce links | P2790: 31 became 6 |
+| A slow stock on short links fetches its next key between calls | P2793: 6 on three seeds became 2 on six |
+| A flood of bulk leaves one largest key | [S3593](../bugs/S3593.md): 75% refused became none. It costs P2797's worst flows about 15 points. |
+
+## What was not
+
+[The patch](loans-of-held-key.patch) has most of these behind tuning values.
+
+| Option | Result |
+|---|---|
+| Lending 2 s of the key that is held for a cut | It did best in mild overloads, with worst flows of 48% to 63%. But the hold follows the level down, so each loan lowers it for good, which breaks the promise to critical pairs. |
+| Lending everything to any stock under half of the ration | P2790: 83 quiet refusals, against 6. A ration that is still five times too loose has the greedy under half of it. |
+| Tightening the ration as the level falls, to damp it | 2% fewer refusals in a rush, but P2797 lost 12 points and P2790 had 6 against 0 |
+| Dear detours for any stock under half of the ration | On a grid of 24 nodes at a supply of 0.85: 15% more refusals, and a worst share of 59% against 68% |
+| Judging that refusals have eased from any number of bookings | On the shielded hub of [P7](../bugs/P7.md), chance falls spent the savings: 36 pairs of sites were refused late, against 5 |
+| Bulk's detour beside a link that is short for normal stocks | Bulk was served before them |
+| Such a free detour for every stock | 3% more refusals in mild overloads |
+| Claiming no more than the stock now asks for | P2791: 132 late refusals, against 86 |
+| Taking a fall to 85% for the end of a shortage | Noise set it off during the rush, and the savings were gone by its end |
+| Savings of 8% or 10%, not 4.5% | Within the noise |
+| Saving the first 1.5 s at 15% of the rate | No gain after a rush |
+| A critical floor that its class may spend to nothing | Three critical rekeys were refused, in two of about 130 overloads. So lower classes always leave three tenths of it. |
+| Bulk's explicit ration for a flood on its own | P2797: 21% to 49%. With the flood's gap on every link, three times as much bulk was refused after a rush. |
+
+A two-level design over 13 of these values, with 96 runs each of rush and mild, found only one effect on quiet pairs or late refusals that was above the noise: forgetting the ration.
+
+## Wrong guesses
+
+- P2797 was taken for a fault of bulk's rules. The same flows did as badly in the normal class.
+- P2796 was put down to the hold growing too fast. The mark was simply computed from the wrong level.
+- Late refusals were put down to a ration that stays tight. With that mended, they come from load that swings between parallel links.
+
+## Results
+
+They are to follow.
+
+## What stands in the way
+
+Prices swing the load of a link between a tenth and three times its inflow, over 15 to 25 s, and its ration by a factor of ten. That is harmless with 10 s of key in hand, but a link leaves a rush with 1 to 3 s.
+The same swings give long paths the tightest ration of the moment ([P3640](../bugs/P3640.md)). Ending them needs prices that are steady in a shortage, and [earlier attempts](explicit-ration.md) at that cost thin networks more than they gained.
