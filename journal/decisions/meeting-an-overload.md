@@ -14,7 +14,7 @@ A refusal takes 40 to 50 µs on that host. Once callers have waited 50 ms they a
 
 **Arrivals tell a surge from a backlog.** The line counts requests from connections that have been idle for 150 ms. That leaves out closed loops and pairs that are catching up. A stall's backlog only makes up for the gap before it, and a burst stops arriving. What is left is a steady load that has risen, and only that brings the bound into force early.
 
-**The bound is lifted after 0.2 s, and returns early for 3 s.** Keeping it in force that long would have made [P3702](../bugs/P3702.md) worse.
+**The bound is lifted after 0.2 s, and returns early for 2 s.** Keeping it in force that long would have made [P3702](../bugs/P3702.md) worse.
 
 **A standby waits for its partner's next word before it refuses a second try.** So it can refuse from the shortest queue that is reported, and still serves the calls that follow a death.
 

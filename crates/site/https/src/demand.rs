@@ -23,6 +23,12 @@ const KNOWN_AFTER: Duration = Duration::from_millis(1600);
 /// A surge is this far above the usual, and has been for this many periods.
 const SURGE_TIMES: f32 = 1.3;
 const SURGE_PERIODS: u32 = 3;
+/// A rise has ended once it has paused this long.
+const ENDS_AFTER: Duration = Duration::from_millis(100);
+/// A burst on top of a steady load begins as a surge does. So for this long after one, a rise is taken for the next.
+const BURSTS_RECUR_FOR: Duration = Duration::from_secs(600);
+/// For this long after a surge, short rises come from the callers that it has driven away.
+const AFTERMATH: Duration = Duration::from_secs(10);
 
 /// How requests are arriving. Each implies those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
@@ -51,7 +57,35 @@ pub(crate) struct Arrivals {
     /// These grow with each period that counts, and shrink with each other.
     heavy_for: Duration,
     high_periods: u32,
+    rises: Rises,
     demand: Demand,
+}
+
+#[derive(Default)]
+struct Rises {
+    /// When the present one was first and last seen.
+    present: Option<(Instant, Instant)>,
+    bursts_until: Option<Instant>,
+    aftermath_until: Option<Instant>,
+}
+
+impl Rises {
+    fn is_surge(&mut self, now: Instant, has_risen: bool) -> bool {
+        let is_before = |until: Option<Instant>| until.is_some_and(|until| now < until);
+        match self.present.take_if(|(_, last)| now >= *last + ENDS_AFTER) {
+            Some((first, last)) if last >= first + STEADY_AFTER => {
+                self.aftermath_until = Some(now + AFTERMATH)
+            }
+            Some(_) if !is_before(self.aftermath_until) => self.bursts_until = Some(now + BURSTS_RECUR_FOR),
+            _ => {}
+        }
+        if !has_risen {
+            return false;
+        }
+        let first = self.present.map_or(now, |(first, _)| first);
+        self.present = Some((first, now));
+        !is_before(self.bursts_until) || now >= first + STEADY_AFTER
+    }
 }
 
 impl Arrivals {
@@ -59,12 +93,12 @@ impl Arrivals {
         let period = now - *self.period_began.get_or_insert(now);
         if period >= PERIOD {
             self.period_began = Some(now);
-            self.end_period(period);
+            self.end_period(now, period);
         }
         self.count += 1;
     }
 
-    fn end_period(&mut self, period: Duration) {
+    fn end_period(&mut self, now: Instant, period: Duration) {
         let rate = std::mem::take(&mut self.count) as f32 / period.as_secs_f32();
         let follow = |mean: f32, over_s: f32| rate + (mean - rate) * (-period.as_secs_f32() / over_s).exp();
         (self.recent, self.usual) = (follow(self.recent, RECENT_S), follow(self.usual, USUAL_S));
@@ -78,9 +112,10 @@ impl Arrivals {
             false => self.high_periods.saturating_sub(period.div_duration_f32(PERIOD) as u32),
         };
         let has_risen = self.high_periods == SURGE_PERIODS && self.recent > high;
+        let is_surge = self.rises.is_surge(now, has_risen && self.heavy_for >= KNOWN_AFTER);
         self.demand = match self.heavy_for {
             _ if !is_heavy => Demand::Slight,
-            time if time >= KNOWN_AFTER && has_risen => Demand::Surging,
+            _ if is_surge => Demand::Surging,
             time if time >= STEADY_AFTER => Demand::Steady,
             _ => Demand::Heavy,
         };
@@ -124,6 +159,14 @@ mod tests {
         ] {
             assert!(!demands(&spans).contains(&Demand::Surging), "{spans:?}");
         }
+    }
+
+    /// P3860.
+    #[test]
+    fn bursts_that_recur_on_top_of_a_steady_load_are_no_surge() {
+        let demands = demands(&[vec![(3000, 2)], [(60, 22), (940, 2)].repeat(20), vec![(300, 22)]].concat());
+        assert!(!demands[1000..20_200].contains(&Demand::Surging));
+        assert_eq!(demands.last(), Some(&Demand::Surging));
     }
 
     #[test]

@@ -1,18 +1,20 @@
 //! Tells a flood of handshakes from one burst.
 //!
 //! Both leave a long queue. But a burst's callers all get their turn, and in a flood newcomers keep the queue as long as it
-//! is. The door must know which before its oldest caller has met a second of silence.
+//! is. So many that they can be no small burst are known for a flood before any has met a second of silence.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::turns::MANY;
+
 /// Arrivals are compared with turns over this long.
 pub const PERIOD: Duration = Duration::from_millis(250);
-/// A burst has stopped arriving before one of its callers has waited this long.
+/// A large burst has stopped arriving before one of its callers has waited this long.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(650);
-/// Nor does it go on arriving for this long while callers are overdue.
+/// Nor does any go on arriving for this long while callers are overdue.
 const LONGEST_BURST: Duration = Duration::from_secs(2);
 /// A flood is over once nobody has been overdue for this long.
 pub const EBB: Duration = Duration::from_secs(5);
@@ -20,6 +22,8 @@ pub const EBB: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Flood {
     arrivals: Recent,
+    /// How many have come since a period had none.
+    in_a_row: usize,
     turns: Recent,
     /// When the first and the last of an unbroken series of callers were overdue.
     overdue: Option<(Instant, Instant)>,
@@ -27,8 +31,8 @@ pub struct Flood {
 }
 
 impl Flood {
-    /// Of a caller that has to wait.
     pub fn on_arrival(&mut self) {
+        self.in_a_row = if self.arrivals.count() == 0 { 1 } else { self.in_a_row + 1 };
         self.arrivals.add();
     }
 
@@ -42,7 +46,8 @@ impl Flood {
         // A gap also shows that the process has been stopped, which says nothing of its callers.
         let since = self.overdue.filter(|(_, last)| now < *last + PERIOD).map_or(now, |(first, _)| first);
         self.overdue = Some((since, now));
-        let has_lasted = waited >= LONGEST_WAIT && now >= since + PERIOD || now >= since + LONGEST_BURST;
+        let has_lasted = self.in_a_row > MANY && waited >= LONGEST_WAIT && now >= since + PERIOD
+            || now >= since + LONGEST_BURST;
         let (arrivals, turns) = (self.arrivals.count(), self.turns.count());
         let is_flood = self.lasts_until.is_some_and(|until| now < until)
             || has_lasted && turns > 0 && 4 * arrivals >= 3 * turns;

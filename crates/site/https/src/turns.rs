@@ -77,7 +77,6 @@ impl Waiting {
         while address.callers.pop_front_if(|(_, caller)| caller.is_closed()).is_some() {}
         address.callers.push_back((now, caller));
         self.callers.insert(from, address);
-        self.flood.on_arrival();
     }
 
     fn next(&mut self) -> Option<oneshot::Sender<Turn>> {
@@ -123,6 +122,7 @@ impl Turns {
         let (sender, turn) = oneshot::channel();
         {
             let mut waiting = lock(&self.0);
+            waiting.flood.on_arrival();
             if let Some(free) = waiting.free.checked_sub(1) {
                 waiting.free = free;
                 return Ok(Turn(Some(self.clone())));
@@ -197,7 +197,7 @@ mod tests {
         let (flood, burst) =
             tokio::join!(waits(&turns, 1, [HANDSHAKE / 2; 2000]), waits(&turns, 2, [Duration::ZERO; 250]));
         let (early, late) = flood.split_at(600);
-        assert!(early.iter().all(|(waited, _)| *waited <= LONGEST_WAIT + RUSH_AFTER));
+        assert!(early.iter().all(|(waited, _)| *waited <= Duration::from_secs(2)));
         assert!(late.iter().all(|(waited, _)| *waited <= LONGEST_SILENCE));
         assert!(flood.iter().filter(|(_, had_turn)| *had_turn).count() >= 750);
         assert!(burst.iter().all(|(_, had_turn)| *had_turn));
@@ -213,9 +213,10 @@ mod tests {
 
     /// P3600.
     #[tokio::test(start_paused = true)]
-    async fn a_flood_of_any_size_leaves_nobody_a_second_of_silence() {
+    async fn a_stream_that_outgrows_the_door_leaves_nobody_a_second_of_silence() {
         for gap_ms in [2, 5, 8, 9] {
             let (turns, gap) = (Turns::new(1), Duration::from_millis(gap_ms));
+            waits(&turns, 1, [2 * HANDSHAKE; MANY]).await;
             let waits = waits(&turns, 1, [gap; 1500]).await;
             assert!(waits.iter().all(|(waited, _)| *waited <= LONGEST_WAIT + RUSH_AFTER), "{gap:?}");
             let in_time = waits[1000..].iter().filter(|(waited, _)| *waited <= RUSH_AFTER).count() as u32;
@@ -223,10 +224,10 @@ mod tests {
         }
     }
 
-    /// P1.
+    /// P3863.
     #[tokio::test(start_paused = true)]
-    async fn a_burst_that_takes_a_second_to_arrive_is_served_in_full() {
-        let waits = waits(&Turns::new(1), 1, [3 * HANDSHAKE / 5; 160]).await;
+    async fn a_burst_that_takes_over_a_second_to_arrive_is_served_in_full() {
+        let waits = waits(&Turns::new(1), 1, [2 * HANDSHAKE / 5; 380]).await;
         assert!(waits.iter().all(|(_, had_turn)| *had_turn));
     }
 

@@ -20,8 +20,8 @@ const TOO_LONG: Duration = Duration::from_millis(110);
 const EARLY: Duration = Duration::from_millis(60);
 const EARLY_WITH_PARTNER: Duration = Duration::from_millis(20);
 /// An overload that has lasted may return for this long, with the callers that it has asked to pause.
-const MAY_RETURN_FOR: Duration = Duration::from_secs(3);
-const HAS_LASTED: Duration = Duration::from_millis(350);
+const MAY_RETURN_FOR: Duration = Duration::from_secs(2);
+const HAS_LASTED: Duration = Duration::from_millis(500);
 /// A queue of this length stands once it has lasted this long. The backlog of a takeover is shorter by then.
 const STANDING: Duration = Duration::from_millis(75);
 const STANDS_AFTER: Duration = Duration::from_millis(300);
