@@ -8,6 +8,6 @@
 
 **Fix.** A rise that ends within 0.2 s was a burst. For 10 minutes after one, a rise is a surge only once it has lasted that long. An overload must also last 0.5 s before its return is expected, so that one burst does not prepare the bound for the next.
 
-**Cost.** The first such burst in 10 minutes can still be shed in part, which is the price of P3602's fix. A site that has bursts meets a real overload as late as it did before that.
+**Cost.** The first such burst in 10 minutes can still be shed in part, which is the price of P3602's fix ([P3606](P3606.md)). A site that has bursts meets a real overload as late as it did before that.
 
 **Test.** `bursts_that_recur_on_top_of_a_steady_load_are_no_surge` in `crates/site/https/src/demand.rs`, which fails without the rule.

@@ -170,6 +170,14 @@ mod tests {
     }
 
     #[test]
+    fn nor_would_the_first_be() {
+        let demands = demands(&[(3000, 2), (60, 22), (940, 2)]);
+        keybraid_bugs::open_bug("P3606", "for a surge", || {
+            assert!(!demands.contains(&Demand::Surging), "a burst was taken for a surge")
+        });
+    }
+
+    #[test]
     fn pairs_that_ask_on_the_same_tick_are_never_steady() {
         let demands = demands(&[[(850, 0), (150, 10)]; 20].concat());
         assert!(demands.contains(&Demand::Heavy) && demands.iter().all(|it| *it < Demand::Steady));

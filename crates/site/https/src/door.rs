@@ -20,12 +20,12 @@ use keybraid_tls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::rustls::{Error as TlsError, InvalidMessage};
 
 use crate::connection::{LINGER, drain};
-use crate::turns::{Turn, Turns};
+use crate::turns::{RUSH_AFTER, Turn, Turns};
 use crate::{Socket, Strangers, TlsStream};
 
 /// A fatal TLS alert that every version reads, and that blames neither the caller's certificate nor its settings.
@@ -42,6 +42,8 @@ pub trait Host: Clone + Send + Sync + 'static {
     fn spare_time(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
+    /// A caller has waited long for its turn.
+    fn note_rush(&self) {}
 }
 
 #[derive(Clone, Copy)]
@@ -102,7 +104,12 @@ async fn handshake(
 ) -> io::Result<TlsStream> {
     stream.readable().await?;
     has_begun.store(true, Ordering::Relaxed);
-    let turn = turns.take(from).await.inspect_err(|_| turn_away(&stream))?;
+    let came = Instant::now();
+    let turn = turns.take(from).await;
+    if came.elapsed() >= RUSH_AFTER {
+        host.note_rush();
+    }
+    let turn = turn.inspect_err(|_| turn_away(&stream))?;
     Box::pin(answer(turns, stream, turn, from, has_begun, host)).await
 }
 

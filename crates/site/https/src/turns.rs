@@ -18,7 +18,7 @@ use crate::flood::{EBB, Flood, PERIOD};
 use crate::lock;
 
 /// It is a rush once someone has waited this long.
-const RUSH_AFTER: Duration = Duration::from_millis(50);
+pub const RUSH_AFTER: Duration = Duration::from_millis(50);
 /// A caller is overdue after this long. If it were turned away much sooner, callers that dial again at once would take the
 /// door's time from the handshakes. Much later, and with its wait to be accepted it would meet a second of silence.
 const LONGEST_SILENCE: Duration = Duration::from_millis(400);
@@ -222,6 +222,24 @@ mod tests {
             let in_time = waits[1000..].iter().filter(|(waited, _)| *waited <= RUSH_AFTER).count() as u32;
             assert!(in_time * HANDSHAKE >= 450 * gap, "{gap:?}: {in_time}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_would_a_small_flood_that_begins_from_nothing() {
+        let (turns, mut callers) = (Turns::new(1), tokio::task::JoinSet::new());
+        for turns in (0..500).map(|_| turns.clone()) {
+            sleep(HANDSHAKE).await;
+            callers.spawn(async move {
+                let (came, _turn) = (Instant::now(), turns.take([127, 0, 0, 1].into()).await);
+                let waited = came.elapsed();
+                sleep(3 * HANDSHAKE).await;
+                waited
+            });
+        }
+        let longest = callers.join_all().await.into_iter().max().unwrap();
+        keybraid_bugs::open_bug("P3605", "of silence", || {
+            assert!(longest < Duration::from_secs(1), "a caller met {longest:?} of silence")
+        });
     }
 
     /// P3863.

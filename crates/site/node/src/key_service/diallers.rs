@@ -2,7 +2,7 @@
 //!
 //! Such a rekey passes two doors, so it waits for a core many times as often as another, and costs as much as ten. A host
 //! that is short of cores must therefore refuse it far sooner, or it serves them all late. One burst of connections, or
-//! a few callers with that habit, are no reason to.
+//! callers with that habit whom the door keeps up with, are no reason to.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -31,8 +31,9 @@ struct State {
 }
 
 impl Diallers {
-    /// A call of this master is the first on a connection that it has just opened. Returns whether many do that.
-    pub fn note(&self, master: &AppName) -> bool {
+    /// A call of this master is the first on a connection that it has just opened. Returns whether many do that, and
+    /// have lately had to wait at the door.
+    pub fn note(&self, master: &AppName, last_rush: Option<Instant>) -> bool {
         let (now, state) = (Instant::now(), &mut *self.0.lock().expect("no holder panics"));
         let period = now - *state.period_began.get_or_insert(now);
         if period >= PERIOD {
@@ -44,7 +45,7 @@ impl Diallers {
         if state.in_both >= MANY {
             state.many_until = Some(now + LASTS);
         }
-        state.many_until.is_some_and(|until| now < until)
+        state.many_until.is_some_and(|until| now < until) && last_rush.is_some_and(|at| now < at + LASTS)
     }
 }
 
@@ -53,19 +54,20 @@ mod tests {
     use super::*;
 
     /// For 3 s, a hundred calls a second come from these masters.
-    async fn are_many(master: impl Fn(u32) -> u32) -> bool {
+    async fn are_many(master: impl Fn(u32) -> u32, is_rush: bool) -> bool {
         let (diallers, mut are_many) = (Diallers::default(), false);
         for call in 0..300 {
             tokio::time::advance(PERIOD / 100).await;
-            are_many |= diallers.note(&master(call).to_string().as_str().into());
+            are_many |= diallers.note(&master(call).to_string().as_str().into(), is_rush.then(Instant::now));
         }
         are_many
     }
 
     #[tokio::test(start_paused = true)]
-    async fn neither_a_reconnection_nor_one_masters_habit_counts() {
-        assert!(are_many(|call| call % 100).await);
-        assert!(!are_many(|call| call).await);
-        assert!(!are_many(|_| 0).await);
+    async fn only_many_masters_whose_habit_holds_up_the_door_count() {
+        assert!(are_many(|call| call % 100, true).await);
+        assert!(!are_many(|call| call % 100, false).await);
+        assert!(!are_many(|call| call, true).await);
+        assert!(!are_many(|_| 0, true).await);
     }
 }

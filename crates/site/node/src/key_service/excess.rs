@@ -197,7 +197,7 @@ impl KeyService {
             .last
             .as_ref()
             .filter(|_| excess.is_fresh)
-            .is_some_and(|it| self.diallers.note(&it.asker.pair[0]));
+            .is_some_and(|it| self.diallers.note(&it.asker.pair[0], turn.last_rush()));
         let for_cores = shedding::waits_for_core(has_partner, dials) * crate::crowding::wait_for_core();
         let verdict =
             excess.judge(&self.throttles, terms, turn, Beyond { behind, for_cores, at_partner, at_peer });
