@@ -10,7 +10,7 @@ In four more runs of 100 s, with other flows, the worst had 16% and 44% on 24 no
 
 **Cause.** It is the size of the keys, and not the class: the same flows made normal got as little. A link sets its ration by the key that it has left. With shipments of 1 kB it always had a useless remainder, so it never rationed. Flows on short paths then took whatever came, and one on a long path seldom found 1 kB on all its links at once.
 
-**Fix, in part.** A link leaves out of that count the usual size of the shipments that refused stocks wait for. On three grids the worst flow went from 16%, 34% and 39% to between 42% and 79%, by the run. About 2% fewer keys are served, since long paths get more.
+**Fix, in part.** A link leaves out of that count the usual size of the shipments that refused stocks wait for. On three grids the worst flow went from 16%, 34% and 39% to between 38% and 64%, by the seed. About 2% fewer keys are served, since long paths get more.
 
 **What is left.** A key is a tenth of what a flow gets in the 10 s that its claim remembers, and the rations of a cut's links swing apart. Shipping large keys in parts of 256 bytes reached only 38% to 68%. Sharing by bulk's explicit ration reached 21% to 49%.
 

@@ -1,6 +1,6 @@
 # P3640: in a deep overload of a whole network, some flows get far less than their fair share
 
-**Known issue.** At 1.7 times the bound, the worst normal flow gets a third to two thirds of its share, the worst of bulk less, and quiet pairs lose about 1% to 3%. Critical pairs are served.
+**Known issue.** At 1.35 to 1.7 times the bound, the worst normal flow gets 6% to 58% of its share, and the worst of bulk as little as 2%. Quiet pairs lose a few percent of their rekeys on most networks, and far more on some. Critical pairs are served.
 
 **Found by** a model fixing [P2790](P2790.md), in the simulator, on networks of 14 nodes with three classes and keys of 128 to 2,048 bits.
 

@@ -63,7 +63,25 @@ A two-level design over 13 of these values, with 96 runs each of rush and mild, 
 
 ## Results
 
-They are to follow.
+These are eight networks of each case, one run each, from `bc15efe4` to this change. Refusals count in keys of 256 bits. A quiet pair of sites asks for under half of the least share that any refused one is due.
+
+| | Before | After |
+|---|---|---|
+| Deep and mild: critical refusals | None | None |
+| Deep: quiet rekeys refused, and their median count | 14%; 80 | 8%; 33 |
+| Mild: the same | 8%; 73 | 6%; 40 |
+| Deep: worst normal flow | 5% to 36% | 15% to 51% |
+| Mild: worst normal flow | 9% to 68% | 6% to 58% |
+| Deep and mild: normal refusals | 174,484 | 175,074 |
+| Deep and mild: keys over one path | 48,462 | 24,089 |
+| Rush: normal and bulk refusals | 27,205 and 25,138 | 28,506 and 23,601 |
+| Rush: normal rekeys refused from 5 s after it, and the last | 43; 8 to 36 s | 35; 5 to 9 s |
+| Rush: the same for bulk | 491; 11 to 39 s | 383; 12 to 39 s |
+| Ample: bulk refused | 416 | 90 |
+
+On six fresh seeds, the scenarios of P2790 and P2792 to P2796 all held, and P2791's held on three.
+So the aims of 99% for quiet pairs and 60% of a share for every flow are met at a bottleneck, and **missed in an overload of a whole network**. The aim of no refusal from 5 s after a rush is missed too.
+On the networks that chose the rules, quiet pairs lost only 1% to 3%, but normal refusals from 5 s after a rush were up to twice as many as before.
 
 ## What stands in the way
 
