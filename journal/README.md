@@ -23,6 +23,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [changes-of-role](decisions/changes-of-role.md): when a hand-over or a takeover can help.
 - [comparing-ledgers](decisions/comparing-ledgers.md): sending only what differs.
 - [chores](decisions/chores.md): pacing the work that no caller awaits.
+- [ages-of-keys](decisions/ages-of-keys.md): one record of an issued key, with its age and lifetime.
+- [serving-before-the-deeds](decisions/serving-before-the-deeds.md): a site on an empty disk, with a backlog to fetch.
 - [quota-overdraft](decisions/quota-overdraft.md): a full quota slows a pair, and never stops it.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
@@ -50,6 +52,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [classes-and-rations](decisions/classes-and-rations.md): key kept for critical pairs, bulk and the reserves, and why bystanders are refused.
 - [explicit-ration](decisions/explicit-ration.md): a ration in place of a steep floor, and critical pairs between bursts.
 - [lots-and-bulk](decisions/lots-and-bulk.md): lots that follow what links hold, a ration for bulk, and pairs that ask for little.
+- [refusing-while-there-is-key](decisions/refusing-while-there-is-key.md): shortages with three classes and mixed key sizes.
 - [pacing-between-bursts](decisions/pacing-between-bursts.md): leaving key for modest pairs on links that burst.
 - [areas](decisions/areas.md): routing a continent without hearing of every link.
 - [long-runs](decisions/long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
@@ -72,6 +75,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [http-and-certificates](decisions/http-and-certificates.md): the HTTP server, the client, and roles in certificates.
 - [overload](decisions/overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
 - [cheap-refusals](decisions/cheap-refusals.md): what a refusal costs, and a bound on the admitted rate.
+- [meeting-an-overload](decisions/meeting-an-overload.md): why its first 50 ms decide, and callers that dial for each call.
 - [feedback-under-load](decisions/feedback-under-load.md): why a busy network stayed overloaded.
 - [gathering](decisions/gathering.md): sharing commits on an overloaded machine.
 - [overlapping-commits](decisions/overlapping-commits.md): rekeys in time on disks that take 70 ms.
@@ -175,6 +179,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [changed-checks-after-0.4.0](reviews/changed-checks-after-0.4.0.md): which checks changed, and which closed bugs have a narrower case.
 - [store-and-takeovers](reviews/store-and-takeovers.md): a model's fault check of the log records, takeovers and the upgrade.
 - [proxy](reviews/proxy.md): a model's review and trials of the proxy and the Java client.
+- [changed-checks-at-the-limits](reviews/changed-checks-at-the-limits.md): the checks that changed with the fixes at the system's limits.
 - [changed-checks-for-speed](reviews/changed-checks-for-speed.md): the checks that the work on speed after 0.5.0 changed.
 - [changed-checks-for-0.5.0](reviews/changed-checks-for-0.5.0.md): which checks changed with those, and which are looser.
 - [features-and-protocol-for-0.5.0](reviews/features-and-protocol-for-0.5.0.md): a model's trials of HSMs and diagnosis, and its recorded clients under faults.

@@ -136,6 +136,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3201](K3201.md): after a site is lost with no recovery, a key that was read there under a token can go to another call
 - [K3220](K3220.md): the last keys of a backlog between sites can be collected past their lifetime
 - [K3510](K3510.md): an heir issued earmarked keys that crossed a link which has just been retired
+- [K3660](K3660.md): a slave's node served an expired key until its source had told it
+- [K3661](K3661.md) (**open**): a slave's node that has just started can serve an expired key
+- [K3662](K3662.md) (**open**): a key that only a stopped copy had gets a whole lifetime again
 - [K3684](K3684.md) (**open**): a finished key within a site can be fetched again after a lost disk, if its keepers had not heard
 
 ## Saved data is lost
@@ -735,7 +738,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2874](W2874.md): `sync` silently undoes a renewal on the machine, if the new certificate ends sooner
 - [W2876](W2876.md): `node --check` and `doctor` pass a storage key that does not open the data
 - [W2878](W2878.md): between a move's two proposals, a slave does collect new keys, against the manual
-- [W2890](W2890.md) (**open**): the dashboard's advice on which link to upgrade moves among links that are alike
+- [W2890](W2890.md): the dashboard's advice on which link to upgrade moves among links that are alike
 - [W2891](W2891.md): a forecast can say that a site's key holds while its pair is refused for want of key
 - [W2892](W2892.md) (**open**): after a forced takeover, `report` can count too few keys, and state no doubt
 - [W2893](W2893.md): the timeline said that nothing was on record when filtered by `alice->bob`
@@ -768,6 +771,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3786](W3786.md): on a release build, a finished key within a site is still recorded as `expired` after a lost disk
 - [W3787](W3787.md) (**open**): a full recorder drops later own entries while it keeps earlier ones
 - [W3821](W3821.md): the log says that a standby is back when it has just fallen silent
+- [W3880](W3880.md): before `finalise`, a retry gets new keys if release 0.5.0 succeeds a site that was still fetching its deeds
 
 ## Replies that are lost
 
@@ -833,7 +837,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site
 - [S59](S59.md): SIGTERM within a second of one slow sync at the standby stopped the site
-- [S60](S60.md) (**open**): large keys that follow a moved slave can fill a thin link
+- [S60](S60.md) (**limit**): large keys that follow a moved slave can fill a thin link
 - [S61](S61.md): a pair with no uncollected keys is refused for `quota`
 - [S63](S63.md): a removal dismissed a site's only machine, if the partner had stopped during the export
 - [S64](S64.md): after two calls overlap, a connection finishes no key
@@ -847,7 +851,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S72](S72.md): a late memo to a silent node had a retry refused
 - [S74](S74.md): a reserve of very many small pieces kept its link from opening again
 - [S75](S75.md): for an hour after a lost disk, a takeover left retries refused until the partner was back
-- [S76](S76.md) (**open**): after a lost disk, keys that are sent again can fill a thin link
+- [S76](S76.md): after a lost disk, keys that are sent again can fill a thin link
 - [S77](S77.md): one hand-over set off others without end
 - [S78](S78.md): each probe sent the ledger again
 - [S79](S79.md): a lossy standby took the node from a healthy machine
@@ -1032,9 +1036,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3220](S3220.md) (**open**): after a lost disk, keys are sent again at no more than 40 kB a second
 - [S3221](S3221.md): a new home that loses its disk doubts tokens that its own recorder has
 - [S3480](S3480.md) (**open**): after `move --stopped`, new tokens wait an hour if the site's recorder has only restarted
-- [S3593](S3593.md) (**open**): after every node is restored, a shielded pair that asks for batches can get only `shortage` for over 30 s
+- [S3593](S3593.md): after every node is restored, a shielded pair that asks for batches can get only `shortage` for over 30 s
 - [S3620](S3620.md) (**open**): a site that needs new keys while its standby is stalled cannot lose its other machine
 - [S3621](S3621.md) (**open**): at a gateway and its neighbours, a short stall of the standby and then a kill stops the site
+- [S3642](S3642.md) (**open**): after a lost disk, the keys that several stocks send again can fill a thin link
 - [S3701](S3701.md): after a lost disk, a site serves nobody until its recorder has sent the deeds of every waiting key
 - [S3704](S3704.md): a recovery node stops its own pairs while it takes over a lost site's backlog
 - [S3705](S3705.md): a lost site's backlog holds up every call with a token at its recovery node
@@ -1193,13 +1198,13 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P2670](P2670.md): the project's client asks an overloaded node seven times in a second, so an overload serves almost no normal pair
 - [P2734](P2734.md) (**open**): when a site's pods restart in turn at new addresses, a Java application gets no key for about 25 s
 - [P2737](P2737.md) (**open**): a key in a token that asks for a PIN with each signature is refused
-- [P2790](P2790.md) (**open**): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
+- [P2790](P2790.md): in a shortage beside critical pairs, quiet pairs lose a tenth or more of their rekeys
 - [P2791](P2791.md) (**open**): refusals go on for up to 40 s after a rush, on steady links with 12% to spare
-- [P2792](P2792.md) (**open**): a bulk pair is refused while a longer path has key that nobody wants
-- [P2793](P2793.md) (**open**): in a shortage, a modest pair with large keys loses a third or more of them
+- [P2792](P2792.md): a bulk pair is refused while a longer path has key that nobody wants
+- [P2793](P2793.md): in a shortage, a modest pair with large keys loses a third or more of them
 - [P2794](P2794.md): altering frames on two links by turns stops a site, although one is always clean
-- [P2795](P2795.md) (**open**): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
-- [P2796](P2796.md) (**open**): bulk is refused at 90% of the bound, although every link holds two minutes of key
+- [P2795](P2795.md): on lines of 30 ms, a shortage makes rekeys late, and some refusals slow and wrongly named
+- [P2796](P2796.md): bulk is refused at 90% of the bound, although every link holds two minutes of key
 - [P2797](P2797.md) (**open**): on an overloaded grid, some flows of bulk get far less than their fair share
 - [P2820](P2820.md): when a backlog is revoked or expires at once, all other pairs at its site stop for seconds
 - [P2823](P2823.md): a `retire-node` that is refused stops other sites' pairs for seconds, if many keys wait there
@@ -1226,6 +1231,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3602](P3602.md): an overload that has asked for pauses returns again and again
 - [P3603](P3603.md): on a full host, callers that dial for each call are all served late
 - [P3604](P3604.md) (**open**): where syncs take most of a call's time, even one large call at a time makes critical ones late
+- [P3640](P3640.md) (**open**): in a deep overload of a whole network, some flows get far less than their fair share
+- [P3641](P3641.md) (**open**): on links that hold 20 s of key, some bulk is refused at 90% of the bound as critical traffic starts
 - [P3680](P3680.md) (**open**): the Java client refuses some rare certificates that the Rust one takes
 - [P3702](P3702.md): if pairs rekey at the same instant, refusals go on for 17 s after an overload
 - [P3726](P3726.md) (**open**): an heir issues keys for 3 s for a far node that has long been down
