@@ -1,6 +1,6 @@
 # P2428: far past capacity, refusals take the machine from callers that ignore its hints
 
-**Known issue.** At twice its capacity, a site serves about 40% of that capacity in time to callers that ignore `Keybraid-Pause-Ms` and retry at once, and at five times little but critical pairs. With standbys on the same cores, our own clients can get a third to two thirds, and a few critical calls can be refused.
+**Known issue.** At twice its capacity, a site serves about 40% of that capacity in time to callers that ignore `Keybraid-Pause-Ms` and retry at once, and at five times little but critical pairs. With standbys on the same cores, our own clients can get as little as half, and a few critical calls can be refused.
 
 **Found by** `bench overload`. A model that studied overload traced it.
 
@@ -36,6 +36,8 @@ The nodes had two cores, on a host whose speed drifted twofold. The fourth row i
 That patch is for release 0.5.0.
 
 **Fixed further** by [cheaper refusals and a bound on the admitted rate](../decisions/cheap-refusals.md), which has the later figures. Retrying callers went from 9% of capacity to 43%. A refusal still costs 1.5 times what the kernel and TLS need.
+
+[Meeting an overload earlier](../decisions/meeting-an-overload.md) gave our clients 50% to 88% with standbys, and retrying callers nothing. [The sum](../measurements/past-capacity.md#what-stands-in-the-way) allows those about 42%.
 
 **Cost.** A caller that retries in spite of a pause waits up to 160 ms for each refusal, and can go 15 s without a key while the overload lasts.
 

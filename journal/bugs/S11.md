@@ -27,7 +27,7 @@ Even refusals, nearly all of which never reach the engine, took up to 1 s as the
 
 **After the door's fix,** one run of each script had 268 of 928 calls hang at the starved site, for up to 3.6 s, and 10 listed violations in the drill. Nothing new was tried.
 
-**Reconnection.** With standbys on two cores, `bench reconnect` still hangs some hundreds of calls: see [S2415](S2415.md).
+**Reconnection.** With standbys on two cores, `bench reconnect` hung some hundreds of calls ([S2415](S2415.md)), and none in [the last two runs](../measurements/past-capacity.md).
 
 **Test.** `bugs/cases/s11_too_few_cores.py`, whose drill shows it by timing, and whose site with almost no CPU must show it. They look for calls that hang, and do not count takeovers.
 `two_machines_that_are_equally_short_of_cpu_…` in `crates/lab/sim/tests/scripted/deadlines.rs` has two machines whose engines have a core in turn, for 120 ms each, and now holds.

@@ -10,4 +10,6 @@
 
 **Since [the bound on admissions](../decisions/cheap-refusals.md#what-stands-in-the-way),** from none to 4.1% of calls were late at twice capacity, where 5.5% were beside it. The traced ones came mostly in the peak's first half second. The script still had 30%.
 
+**Since [an overload is met earlier](../decisions/meeting-an-overload.md),** no call was late at twice capacity in three runs on quiet cores. On cores that other work shared, [up to 4.4% were](../measurements/past-capacity.md), and with tokens some critical rekeys missed in every run. The script still shows it.
+
 **Test.** `with_standbys_calls_go_unanswered` in `bugs/cases/p2428_far_past_capacity.py`. It shows the late calls, and not the hung ones, which [S11](S11.md)'s does.

@@ -4,7 +4,7 @@
 
 With [a bound on the admitted rate](cheap-refusals.md), a site with a standby still answered thousands of calls late at twice its capacity, and served a third to two thirds of that capacity. A trace of each machine's queues showed why ([P3602](../bugs/P3602.md)).
 
-Unless stated, each figure is one run of `bench overload`'s traffic with a peak of 2 to 5 s, all machines on two cores, and a capacity that was fixed beforehand. **The host was shared, and one build's runs differ by half,** so only what repeated counts.
+Unless stated, each figure is one run of `bench overload`'s traffic with a peak of 2 to 5 s, all machines on two cores, and a capacity that was fixed beforehand. **The host was shared, and one build's runs differ by half,** so only what repeated counts. [The last measurements](../measurements/past-capacity.md) are of the whole.
 
 ## Why the first 50 ms decide
 
