@@ -180,6 +180,27 @@ fn a_rise_that_has_come_and_gone_outlasts_any_disk() {
     }
 }
 
+/// L3881. The keys were near their first end when the disk was copied.
+#[test]
+fn an_old_disk_waits_to_hear_of_a_rise() {
+    each_pair(20, |mut net, pair| {
+        let keys = Waiting::for_s(90, &mut net, &pair);
+        net.wait(17 * SECOND);
+        let disk = net.back_up();
+        for lifetime_s in [90, 20] {
+            set_lifetime(&mut net, &EVERY_NODE, lifetime_s);
+            net.wait(2 * SECOND);
+        }
+        let keepers = net.pads_of(&keys.0[0]).into_iter().map(|(stock, _)| stock.destination);
+        let others = Vec::from_iter(keepers.chain((pair.request.slave_node == B).then_some(B)));
+        let down = Vec::from_iter(others.into_iter().map(|node| net.kill(node, DiskFate::Kept)));
+        net.restart(&[A], disk);
+        net.wait(8 * SECOND);
+        down.into_iter().for_each(|fault| net.end(fault));
+        keys.assert_end(&mut net, &pair, 8 + 5);
+    });
+}
+
 /// Release 0.5.0 may have run in between, so nothing that was stored of a key's age can be believed.
 #[test]
 fn before_finalise_a_restart_starts_a_keys_time_again_and_afterwards_none_does() {

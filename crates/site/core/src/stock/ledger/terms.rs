@@ -114,6 +114,9 @@ impl Terms {
         let lifetime = self.lifetime_of(held).saturating_mul(SECOND);
         let margin = if age.is_issued && self.destinations_s.is_none() { 0 } else { UNISSUED_LIFETIME };
         let end = self.time.reaches((at + margin).saturating_add(lifetime).saturating_sub(age.micros));
+        // An old disk gives the other end a whole lifetime in which to tell it of a rise.
+        let is_in_doubt = self.rolled_back_at >= Some(at);
+        let end = if is_in_doubt { end.max(self.time.reaches(0).saturating_add(lifetime)) } else { end };
         match held.is_export_in_doubt() {
             true => end.min(held.wanted_at.max(self.time.reaches(0)) + lifetime.min(MOVED_ON_AFTER)),
             false => end,
