@@ -1,33 +1,40 @@
 """A backlog of keys expires after a takeover, and causes no other.
 
-At a site with a standby, 100 pairs leave 3,584 keys each uncollected. The active machine is killed and started again.
-The keys keep their ages, so they expire as fast as the site could issue them.
+At a site with a standby, 100 pairs leave 3,584 keys each uncollected. The active machine is killed and started again,
+which before `finalise` gives them all one age. A further takeover would renew them all.
 """
 
+import json
 import os
 import time
 
-from bugs.rig import Faults, bug, diamond, now, stage, up, wait_for, within
+from bugs.rig import Faults, bug, bundle, diamond, now, stage, wait_for, within
 
 PAIRS, CALLS, LIFETIME_S = 100, 28, 40
 
 
 @bug("S23", "fixed", seconds=60, cores=4)
-def after_a_takeover() -> Faults:
+def one_age_for_all() -> Faults:
     masters, slaves = [f"m{n}" for n in range(PAIRS)], [f"s{n}" for n in range(PAIRS)]
-    with up(diamond(100, [*masters, *slaves], standbys=["west"])) as net:
+    with bundle(diamond(100, [*masters, *slaves], standbys=["west"])) as net:
+        network = json.loads((net.dir / "map.json").read_text())
+        (net.dir / "map.json").write_text(json.dumps(network | {"formats": {"protocol": 6, "store": 7}}))
+        net.must("--offline", "sync")
+        net.install_all()
+        net.wait_for_clean_status()
         west = net.machines_of("west")
 
         def total(metric: str) -> float:
             return sum(net[name].total(metric) for name in west)
 
         net.set_limits("west", key_lifetime_s=LIFETIME_S)
-        last, expiry = {}, now() + LIFETIME_S
+        last = {}
         for master, slave in zip(map(net.client, masters), slaves):
             for _ in range(CALLS):
                 last[master.app, slave] = master.issue(slave, number=128)[-1:]
             master.close()
         standby, active = sorted(west, key=lambda name: net[name].is_active())
+        expiry = now() + LIFETIME_S
         net.kill(active)
         wait_for("the takeover", net[standby].is_active)
         net.start(active)

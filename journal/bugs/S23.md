@@ -13,4 +13,4 @@
 The script that first showed it lowered `key_lifetime_s` to age its backlog, which since [L61](L61.md) shortens no key's life. With a lifetime of 45 s from the start,
 and 90 s of watching, `9f647e8` kept 358,492 keys and had two more takeovers. `2171218` kept 17 and had none (one run each).
 [The corrected script](../../bugs/cases/s23_expiry_causes_takeovers.py) has a lifetime of 40 s.
-Since [K2441](K2441.md) a takeover gives its keys no single age, so they expire as fast as they were issued. The simulator's backlogs still end at once.
+Since [K2441](K2441.md) a takeover gives keys one age only before `finalise`, so the script stages that.
