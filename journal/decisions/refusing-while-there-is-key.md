@@ -78,6 +78,7 @@ These are eight networks of each case, one run each, from `bc15efe4` to this cha
 | Rush: normal rekeys refused from 5 s after it, and the last | 43; 8 to 36 s | 35; 5 to 9 s |
 | Rush: the same for bulk | 491; 11 to 39 s | 383; 12 to 39 s |
 | Ample: bulk refused | 416 | 90 |
+| One grid of 16 nodes with a cut, a slow link and a dead relay: missed on five seeds | 380 | 548 |
 
 On six fresh seeds, the scenarios of P2790 and P2792 to P2796 all held, and P2791's held on three.
 So the aims of 99% for quiet pairs and 60% of a share for every flow are met at a bottleneck, and **missed in an overload of a whole network**. The aim of no refusal from 5 s after a rush is missed too.
