@@ -1,6 +1,6 @@
 # Checks that changed with the fixes at the system's limits
 
-A model that wrote none of them read every change to an existing test, judge or script from `1be23e1e` to `908fcdf1`. It ran nothing, so "fails without the fix" is each author's word.
+A model that wrote none of them read every change to an existing test, judge or script from `1be23e1e` to `908fcdf1`, and then [up to `14d35445`](#up-to-14d35445). It ran nothing, so "fails without the fix" is each author's word.
 Tests that are new, only gained cases, or went from an expected failure to a pass are left out.
 
 ## Weaker than before
@@ -44,6 +44,26 @@ Tests that are new, only gained cases, or went from an expected failure to a pas
 | The scripts of P2737, P2794, P3096 and S3078 | A plain test has each one's cause. Those of P3096 and S3078 are unit tests. |
 | `left_behind` | Stricter: it also looks at keys between two sites |
 | `deposits.rs`, `mid_call.rs` and the golden files | They follow new fields. The old messages' bytes are the same. |
+
+## Up to `14d35445`
+
+Three of the remedies above have landed. The others have not.
+
+| Check | Verdict |
+|---|---|
+| S23's script | Restored: it is staged before `finalise` |
+| S2733's test | Restored: 60 s for `/readyz`, and 60 more for `/syncedz` |
+| P410's new script | Restored in part. It shows that a real node applies the rule. No test yet requires a critical pair to be on time beside large calls. |
+| P3600's test in `turns.rs` | **Restaged.** 400 dials now come first, and a flood's early callers may wait 2 s, where it was 0.7 s. That follows a trade with P3863, and [P3605](../bugs/P3605.md) is open for it. It is still tighter than at `1be23e1e`. P3605's test has a slower door, so add the old four floods from nothing to it. |
+| The supply scenarios | The six files and their seeds moved unchanged to `scenarios/refusals/`. Their controls are gone, which a passing test does not need. |
+| P2790's test | The same 99%. Slightly looser on critical rekeys, which had to be served and now must only not be refused. Also require that none is late. |
+| P2791's test | The script wanted no refusal from 15 s after the rush. Eight seeds may now have 80, which is a new cap on a bug that stays open. Its expected failure wants none from 5 s, which is stricter. |
+| P2793's test | One refusal on one seed became five on five. The rate is the same, but the first seed may have them all. Also hold that seed to one. |
+| P2792's, P2795's and P2796's tests | As strict. P2795's is stricter: 10 ms for a refusal in place of 100, and from the start. |
+| S3593's seed | Stricter: the same seed must pass. Any change of timing redraws a seed, so the new test on a diamond is what holds the fix. |
+| P2797's and S76's tests | Stricter. P2797's gains a floor, and S76's must pass. |
+| L3700's script | It waits for the trimming that it used to assume. That is staging, and the check is the same. |
+| The unit tests in `diallers.rs`, and the burst in `turns.rs` | As strict for the new rules. The burst has 380 callers, where it had 160. |
 
 ## Three older changes, from `749389c6` to `1be23e1e`
 
