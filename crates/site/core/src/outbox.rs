@@ -50,6 +50,7 @@ fn awaits(message: &Message) -> Awaits {
             | LinkMessage::Give(_)
             | LinkMessage::Gossip(..)
             | LinkMessage::AskGossip
+            | LinkMessage::Doubtful(_)
             | LinkMessage::Recall { .. }
             | LinkMessage::Blind(..)
             | LinkMessage::Store(..) => Nothing,
@@ -191,6 +192,7 @@ pub(crate) enum Unsealed {
         block: BlockId,
         diverged: bool,
         lacking: bool,
+        doubtful: bool,
     },
     #[from(skip)]
     Booked {
@@ -208,8 +210,8 @@ impl From<Unsealed> for Packet {
         match packet {
             Unsealed::Hello(hello) => Self::Hello(hello),
             Unsealed::Seed(offer) => Self::Seed(offer),
-            Unsealed::SeedRefused { block, diverged, lacking } => {
-                Self::SeedRefused { block, diverged, lacking }
+            Unsealed::SeedRefused { block, diverged, lacking, doubtful } => {
+                Self::SeedRefused { block, diverged, lacking, doubtful }
             }
             Unsealed::Booked { ticket, levels } => Self::Booked { ticket, levels },
             Unsealed::Hybrid(message) => Self::Hybrid(message),

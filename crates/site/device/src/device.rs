@@ -24,10 +24,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// waits that double from the first of these to the last. A longer one would let a small store overflow.
 const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(160);
 const LATEST_KEY: Duration = Duration::from_millis(2500);
-/// A device that serves its status, and has failed so many fetches in a row with no 4xx, is taken to lack their keys. It may
-/// only be half out of service. Each such verdict drops eight times as much as the last, so it takes eight times as long,
-/// and an outage costs about five times the key that the link makes in it.
-const FAILURES_TO_A_LACK: [u32; 6] = [3, 5, 40, 320, 2560, 20_480];
 /// A device that overstates its batch limit costs a fetch one refusal for this many batches.
 const STEADY_BATCHES: u32 = 4;
 /// How stale the eavesdropping alarm may be while key flows, and while it does not.
@@ -62,8 +58,6 @@ pub struct Device {
     /// It has served its status in this run, and no key since that last failed.
     has_status: bool,
     is_status_failing: bool,
-    /// The fetches since its last key that it has failed with no 4xx, although it served its status.
-    failures: u32,
     last_key: Instant,
     /// After the last draw.
     has_more: bool,
@@ -81,7 +75,6 @@ impl Device {
             limits,
             has_status: false,
             is_status_failing: false,
-            failures: 0,
             profile: None,
             last_key: Instant::now(),
             has_more: false,
@@ -113,35 +106,34 @@ impl Device {
             timeout(FETCH_TIMEOUT, self.try_fetch(ids)).await.unwrap_or_else(|late| Err(late.into()));
         match outcome.inspect_err(|cause| self.give_up("fetch", cause)) {
             Ok(bytes) => {
-                (self.last_key, self.failures) = (Instant::now(), 0);
+                self.last_key = Instant::now();
                 self.has_status &= !self.is_status_failing;
                 Ok(bytes)
             }
-            Err(cause) if self.is_about_the_key(&cause).await => Err(FetchFailure::Lacking),
-            Err(_) => Err(FetchFailure::Other),
+            Err(cause) => Err(self.judge(&cause).await),
         }
     }
 
     /// Devices differ in how they refuse a key that they no longer have. One that is out of service, or shuts this node
     /// out, refuses its status in the same way, and then the other end's backlog is good.
-    async fn is_about_the_key(&mut self, failure: &ClientError) -> bool {
+    async fn judge(&mut self, failure: &ClientError) -> FetchFailure {
         let refusal = match failure {
             ClientError::Api(ApiError {
                 status: StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS,
                 ..
-            }) => return false,
+            }) => return FetchFailure::Other,
             ClientError::Api(ApiError { status, .. }) => Some(*status).filter(StatusCode::is_client_error),
             ClientError::Malformed(_) => None,
-            _ => return false,
+            _ => return FetchFailure::Other,
         };
         let status = self.calls.status().await;
         let Some(refusal) = refusal else {
-            self.failures += u32::from(status.is_ok());
-            return status.is_ok() && FAILURES_TO_A_LACK.contains(&self.failures);
+            return if status.is_ok() { FetchFailure::Doubtful } else { FetchFailure::Other };
         };
         let is_alike = matches!(status, Err(ClientError::Api(ApiError { status, .. })) if status == refusal);
-        !(is_alike
-            && (self.has_status || matches!(refusal, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)))
+        let is_out = is_alike
+            && (self.has_status || matches!(refusal, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN));
+        if is_out { FetchFailure::Other } else { FetchFailure::Lacking }
     }
 
     /// As of its last status and draw, on a link whose nominal rate is `bytes_per_s`.

@@ -359,7 +359,7 @@ async fn a_far_end_that_begins_to_refuse_its_status_alike_lacks_no_key() {
 
 /// S3741 and L3785.
 #[tokio::test]
-async fn a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them() {
+async fn a_far_end_that_serves_its_status_and_fails_for_keys_is_doubtful() {
     let failures = async |is_empty: bool| {
         let answer = move |_, request: HttpRequest| {
             std::future::ready(match Call::of(&request, &KeyLimits::NODE).map(|call| call.action) {
@@ -373,14 +373,14 @@ async fn a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them(
         let site = Site::start(ServeLimits::default(), answer).await;
         let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
         let mut failures = Vec::new();
-        for _ in 0..6 {
+        for _ in 0..2 {
             failures.push(device.fetch(&["id".into()]).await.unwrap_err());
         }
         failures
     };
     use FetchFailure::*;
     let (refused, empty) = tokio::join!(failures(false), failures(true));
-    assert_eq!([refused, empty], [[Other, Other, Lacking, Other, Lacking, Other]; 2]);
+    assert_eq!([refused, empty], [[Doubtful; 2]; 2]);
 }
 
 #[tokio::test]

@@ -43,6 +43,8 @@ pub struct DeviceHabits {
     /// And for each byte.
     pub far_time_per_byte: Micros,
     pub far_end_refuses: bool,
+    /// The far end serves its status, and no key.
+    pub far_end_is_doubtful: bool,
     /// The far end says that it has no such key, whatever is asked.
     pub far_end_lacks: bool,
     /// The near end serves only this much in a draw, which takes half a second.
@@ -441,6 +443,8 @@ impl World {
         let for_bytes = bytes.as_ref().map_or(0, |bytes| bytes.len() as u64 * far_time_per_byte);
         let bytes = if far_end_refuses || for_bytes > FETCH_TIMEOUT {
             Err(FetchFailure::Other)
+        } else if self.devices[index].habits.far_end_is_doubtful {
+            Err(FetchFailure::Doubtful)
         } else {
             bytes.filter(|_| !far_end_lacks).ok_or(FetchFailure::Lacking)
         };

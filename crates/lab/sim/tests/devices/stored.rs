@@ -249,3 +249,26 @@ fn a_slow_far_device_with_a_backlog_gives_the_links_rate() {
     let share = (net.link(A, R1).intake_bytes - before) * 100 / (600 * 250);
     assert!(share >= 90, "the link kept {share}% of its rate");
 }
+
+/// S3861 and L3862. After an empty disk the link tries with seeds.
+#[test]
+fn a_doubtful_far_device_costs_four_times_the_links_rate_whichever_end_restarts() {
+    for (node, disk) in [(A, DiskFate::Kept), (R1, DiskFate::Kept), (R1, DiskFate::Empty)] {
+        let mut net = Net::cold(ONE_LINK, Limits::default());
+        net.wait(5 * SECOND);
+        let habits = net.world().device_habits(0);
+        (habits.large_store_bytes, habits.slow_draw_bytes) = (Some(100 << 20), Some(16 << 10));
+        (habits.far_end_is_doubtful, habits.far_delay) = (true, 5 * SECOND / 2);
+        net.world().load_devices(0, 20 << 20);
+        net.wait(20 * SECOND);
+        net.restart(&[node], disk);
+        let before = drawn(&net);
+        net.wait(200 * SECOND);
+        let tenths = 10 * (drawn(&net) - before) / (200 * BYTES_PER_S);
+        assert!((30..50).contains(&tenths), "{node:?} {disk:?}: it drew {tenths} tenths of its rate");
+
+        net.world().device_habits(0).far_end_is_doubtful = false;
+        let before = net.link(A, R1).intake_bytes;
+        net.within(20 * SECOND, |net| net.link(A, R1).intake_bytes > before);
+    }
+}

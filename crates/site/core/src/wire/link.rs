@@ -35,6 +35,8 @@ pub enum LinkMessage {
     Blind(AppName, u32),
     /// What the follower's device of this number says of its store, in each session and when that changes.
     Store(u8, FarStore),
+    /// The fetch of this block was [doubtful](crate::FetchFailure::Doubtful). Its `Confirm` follows, for release 0.5.0.
+    Doubtful(BlockId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,6 +33,8 @@ pub enum Packet {
         diverged: bool,
         /// As for [`Confirmation::Lacking`](super::Confirmation::Lacking).
         lacking: bool,
+        /// As for [`LinkMessage::Doubtful`](super::LinkMessage::Doubtful).
+        doubtful: bool,
     },
     /// From a lane's last node to its first: every hop holds pad for it.
     Booked {

@@ -28,6 +28,10 @@ pub(super) const FLUSH_GROWTH: u32 = 8;
 /// No block is tried meanwhile, so a flush lasts no longer than this, or one part in so many of the trouble so far.
 const FLUSH_TIME: Micros = 2 * SECOND;
 const FLUSH_TIME_PART: u64 = 4;
+/// While the far end may lack this end's backlog, that is dropped at this many times the link's rate.
+const DOUBTFUL_FLUSH_TIMES: u64 = 4;
+/// A longer time between two tries was not all that device's doing.
+const LONGEST_TRY: Micros = 60 * SECOND;
 /// The most that one draw throws away.
 pub(super) const MAX_FLUSH: u32 = 1 << 20;
 /// A store with less than one part in this many free drops what it makes, or soon will.
@@ -60,6 +64,8 @@ pub(super) struct Device {
     pub told: Option<FarStore>,
     /// From when the far end lacks a block until one is good.
     flush: Option<Flush>,
+    /// When the last block failed, if that was doubtful.
+    doubted_at: Option<Micros>,
     /// The block under way holds keys that were drawn ahead.
     has_drawn_ahead: bool,
     /// How often that has overrun the far store, and when last.
@@ -180,10 +186,27 @@ impl Device {
 
     /// The far end could not fetch a block. If its store is small, it has dropped the keys that were drawn meanwhile.
     pub fn on_unavailable(&mut self, now: Micros, lost_bytes: u64, bytes_per_s: u32) {
+        self.doubted_at = None;
         self.window.on_failed(now, lost_bytes, bytes_per_s);
         if self.draw_every().is_some() {
             self.gathered.clear();
         }
+    }
+
+    /// The far end may have dropped this end's backlog, or only be half out of service, and nothing tells which until the
+    /// backlog has been passed. What is dropped goes by the time since the last try alone, so no restart can upset it.
+    pub fn on_doubtful(&mut self, now: Micros, lost_bytes: u64, bytes_per_s: u32) {
+        let time = self.doubted_at.map_or(0, |at| (now - at).min(LONGEST_TRY));
+        self.on_unavailable(now, lost_bytes, bytes_per_s);
+        self.doubted_at = Some(now);
+        let mut bytes_left = DOUBTFUL_FLUSH_TIMES * u64::from(bytes_per_s) * time / SECOND;
+        self.gathered.retain(|key| {
+            let stays = bytes_left == 0;
+            bytes_left = bytes_left.saturating_sub(key.bytes.len() as u64);
+            stays
+        });
+        self.flush =
+            Some(Flush { began: now, guess: bytes_per_s.into(), bytes_left, until: now + FLUSH_TIME });
     }
 
     /// The far end has dropped some of a block, and so perhaps the keys behind it. A smaller store has dropped
@@ -216,7 +239,7 @@ impl Device {
     }
 
     pub fn on_pad(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
-        (self.flush, self.probes.is_unconfirmed) = (None, false);
+        (self.flush, self.doubted_at, self.probes.is_unconfirmed) = (None, None, false);
         self.window.on_confirmed(bytes + HEADER_BYTES, self.last_block.map_or(0, |began| now - began));
         self.confirmed.on_block(now, bytes, bytes_per_s);
         self.pad_bytes.add(now, bytes);
@@ -258,6 +281,7 @@ impl Devices {
             far: FarStore::default(),
             told: None,
             flush: None,
+            doubted_at: None,
             has_drawn_ahead: false,
             overruns: None,
         });

@@ -87,6 +87,14 @@ impl Intake {
             (Step::Fetching(fresh), Err(FetchFailure::Other)) => {
                 refuse(env, channel, block, fresh.kind, Confirmation::Unavailable)
             }
+            (Step::Fetching(Fresh { kind: Kind::Seed, .. }), Err(FetchFailure::Doubtful)) => env.send(
+                channel.peer,
+                Unsealed::SeedRefused { block, diverged: false, lacking: false, doubtful: true },
+            ),
+            (Step::Fetching(fresh), Err(FetchFailure::Doubtful)) => {
+                channel.send(Message::Link(LinkMessage::Doubtful(block)));
+                refuse(env, channel, block, fresh.kind, Confirmation::Unavailable)
+            }
             (newer, _) => following.step = newer,
         }
     }
@@ -206,7 +214,7 @@ fn refuse(env: &mut Env, channel: &mut Channel, block: BlockId, kind: Kind, outc
     match kind {
         Kind::Seed => {
             let (diverged, lacking) = (outcome == Confirmation::Diverged, outcome == Confirmation::Lacking);
-            env.send(channel.peer, Unsealed::SeedRefused { block, diverged, lacking });
+            env.send(channel.peer, Unsealed::SeedRefused { block, diverged, lacking, doubtful: false });
         }
         Kind::Pad => channel.send(Message::Link(LinkMessage::Confirm { block, outcome })),
     }
