@@ -24,4 +24,4 @@ No rule can lose nothing. An outage and a dropped backlog give the same answers 
 
 **Cost.** A backlog that is refused with 503 takes a fifth to twice the time that the link took to make it.
 
-**Test.** `a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them` in `crates/site/device/tests/device.rs`. The script, which failed without the fix, holds with it.
+**Test.** [S3861](S3861.md) has since replaced the count of failures. `a_doubtful_far_device_costs_four_times_the_links_rate_whichever_end_restarts`, in `crates/lab/sim/tests/devices/stored.rs`. The script, which failed without the fix, holds with it.

@@ -1,7 +1,5 @@
 # L3862: a link drops its near device's whole store, if the far node restarts while its device's key service is out
 
-**Known issue.** The far device must serve its status meanwhile. It is what the fix of [L3785](L3785.md) leaves, and is in no release.
-
 **Found by** a model testing that fix, on 7afa3dd1.
 
 **Promise broken.** DEV22, and that fix's bound: an outage costs about five times the key that the link makes in it.
@@ -14,4 +12,6 @@
 
 **Cause.** The restart sets the far node's count of failures back, so its third and fifth give two more verdicts. The near node goes on from its last flush, and drops 8 and then 64 times as much. [S3861](S3861.md) is the reverse.
 
-**Test.** `of_the_far_node` in `bugs/cases/s3861_restart_upsets_a_flush.py`.
+**Fix** and **cost.** Those of [S3861](S3861.md).
+
+**Test.** `a_doubtful_far_device_costs_four_times_the_links_rate_whichever_end_restarts`, in `crates/lab/sim/tests/devices/stored.rs`. The tester's script failed without the fix, and holds with it.

@@ -20,4 +20,6 @@ It showed in 3 of 3 runs, one of them with 3.2 million keys. In two, north could
 
 **A fix to try.** Give a recorder one budget for all nodes, from a setting or its memory limit, and have it decline a session that would not fit. Better, keep a copy's deeds on disk only, since nothing reads them until a recall. Fold in parts. See [S3000](S3000.md) for what happens once no recorder has room.
 
+**What stands in the way,** by reading. A budget alone would trade the relay's death for a stop of the hub's tokens, if all its witnesses are small. The hub would also have to learn that budget, and refuse as `quota` in time. Deeds on disk need a store that the core can read by range, and it reads records only as it starts. Neither was built.
+
 **Test.** `bugs/cases/s3001_backlog_outgrows_a_relay.py`. It scales up what 76,800 keys cost.

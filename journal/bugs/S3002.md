@@ -20,4 +20,6 @@ On volumes of 40 MB the same happened at the slave's node and at the master's. A
 
 **A fix to try.** Below a margin of free space, stop binding and storing new keys and deeds, refuse `enc_keys` as `overloaded`, raise an alarm, and go on serving `dec_keys`. Make the reserve as large as both journals.
 
+**What stands in the way,** by reading. The full node is often not the one that issues. A destination, a recorder and a standby would each need a message that makes the source refuse. A larger reserve alone only puts the stop off. None of this was built.
+
 **Test.** `bugs/cases/s3002_waiting_keys_fill_a_disk.py`.

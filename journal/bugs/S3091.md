@@ -18,4 +18,4 @@
 
 **Cost.** One turn can take 1,024 keys, where it took 128. A request has one more field, which release 0.5.0 ignores.
 
-**Test.** `an_overdraft_covers_every_part_of_a_peers_call_and_no_part_opens_one`, in `crates/lab/sim/tests/scripted/delivery/quota.rs`, fails without it. Both of the tester's scripts held on real processes.
+**Test.** `an_overdraft_covers_every_part_of_a_peers_call_and_no_part_opens_one`, in `crates/lab/sim/tests/scripted/delivery/quota.rs`, fails without it. `bugs/cases/s3091_large_batch_never_overdraws.py` covers the gateway's half, and failed without it.

@@ -22,4 +22,4 @@ The fix of [L2590](L2590.md) brought it, so it was in no release.
 
 **Cost.** The link needs three tries where a 4xx needs one. A device that serves its status while it refuses good keys loses some ([L3785](L3785.md)), about five times what the link makes meanwhile. One that has no usable status and answers 503 cannot be told from one that is down, so the manual does not promise it.
 
-**Test.** `a_far_end_that_serves_its_status_and_keeps_failing_for_keys_lacks_them` in `crates/site/device/tests/device.rs`. The script, which failed without the fix, holds with it.
+**Test.** [S3861](S3861.md) has since replaced the count of failures. `a_doubtful_far_device_costs_four_times_the_links_rate_whichever_end_restarts`, in `crates/lab/sim/tests/devices/stored.rs`. The script, which failed without the fix, holds with it.

@@ -1,7 +1,5 @@
 # S3861: a restart keeps a link dry for hours, if its far device answers 503 for a dropped backlog
 
-**Known issue.** The node that draws the link's keys must restart while the link is passing that backlog. The fix of [L3785](L3785.md) brought it, so it is in no release.
-
 **Found by** a model testing that fix, on 7afa3dd1.
 
 **Promise broken.** `docs/devices.md`: a node copes with a far end that has dropped keys, and keeps failing for them while it serves its status.
@@ -14,4 +12,8 @@
 
 **Cause.** The far node counts the failures (`FAILURES_TO_A_LACK` in `device/src/device.rs`), and the near one grows the flush (`Flush::guess` in `carrier/link/devices.rs`). The restart sets the flush back to 8 s of key, while the verdicts stay ever further apart. After the sixth there is none. [L3862](L3862.md) is the reverse.
 
-**Test.** `of_the_near_node` in `bugs/cases/s3861_restart_upsets_a_flush.py`.
+**Fix.** The far node counts nothing, and says of each such fetch that it was doubtful. The near node then drops four times what the link has made since the last doubtful try. Neither keeps a schedule that a restart could upset.
+
+**Cost.** Such a backlog takes a third of the time that the link took to make it, and an outage loses four times what the link makes in it. It takes a new message, which release 0.5.0 skips. A far node of that release sends none, so beside one the link tries a key at a time.
+
+**Test.** `a_doubtful_far_device_costs_four_times_the_links_rate_whichever_end_restarts`, in `crates/lab/sim/tests/devices/stored.rs`. It needs the new verdict, so only the tester's script could fail without the fix. That holds with it.

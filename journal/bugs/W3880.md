@@ -19,3 +19,4 @@
 **Cost.** Until then it waits for every deed, as release 0.5.0 does.
 
 **Test.** `before_finalise_a_site_serves_only_once_it_has_every_deed`, in `crates/lab/sim/tests/scripted/backlogs/lost_disks.rs`, fails without it.
+The tester's script holds with it, in both ways.
