@@ -247,3 +247,19 @@ fn nor_would_one_that_has_just_started() {
     let is_served = is_served_late(true);
     open_bug("K3661", "past its end", || assert!(!is_served, "a key was served past its end"));
 }
+
+/// P3900. The source is down, so it is as silent as one of release 0.5.0.
+#[test]
+fn before_finalise_no_call_waits_for_such_a_question() {
+    for (protocol, is_served) in [(AFTER_0_5 - 1, true), (AFTER_0_5, false)] {
+        let mut net = Net::cold(THREE_PATHS, Limits { key_lifetime_s: 10, ..Limits::default() });
+        set_protocol(&mut net, protocol);
+        net.wait(20 * SECOND);
+        let pair = Pair::a_to_b();
+        let keys = net.ask(&pair).unwrap();
+        net.wait(4 * SECOND);
+        net.kill(A, DiskFate::Kept);
+        net.wait(8 * SECOND);
+        assert_eq!(net.collect(&pair, &keys).is_ok(), is_served);
+    }
+}

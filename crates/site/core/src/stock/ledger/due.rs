@@ -10,7 +10,7 @@ use super::{HeldKey, Ledger};
 use crate::chores::STEP_SPACING;
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::wire::{Place, StockId};
+use crate::wire::{AFTER_0_5, Place, StockId};
 use crate::{AppName, KeyId, MILLISECOND, Micros, SECOND};
 
 /// A step looks at no more keys than this.
@@ -254,6 +254,8 @@ impl Ledger {
             account.entries.get(&untagged).filter(|held| held.stored.key.is_some() && !stock.is_for_guests());
         let age = held.map(|held| account.terms.age(env.now, held));
         let is_over = age.is_some_and(|age| age.is_issued && age.micros / SECOND >= age.lifetime_s);
+        // Release 0.5.0 would not answer.
+        let is_over = is_over && env.config.topology.allows(AFTER_0_5);
         let must_wait = account.expiring.holds_up(env, untagged, is_over);
         if account.expiring.has_questions() {
             self.sweeps.due.has_word.insert(stock);
