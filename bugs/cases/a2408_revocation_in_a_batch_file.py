@@ -19,6 +19,11 @@ def of_only_revocations() -> Faults:
     return revoke("revoke app7\nrevoke alice\n")
 
 
+@bug("A3864", "fixed", seconds=20)
+def though_one_is_revoked_already() -> Faults:
+    return revoke("revoke alice\nrevoke app9\n")
+
+
 @bug("A3685", "fixed", seconds=20)
 def but_not_with_a_mistake() -> Faults:
     if not list(revoke("revoke alice\nrevoke nobody\n")):
@@ -35,6 +40,7 @@ def revoke(lines: str, control: bool = False) -> Faults:
         net.install_all()
         alice = net.caller("alice", "a")
         wait_for("service", lambda: alice.call("bob", "status").status == 200)
+        net.must("revoke", "app9")
         # A machine that hangs makes the edition as slow as a million applications do.
         net.signal(signal.SIGSTOP, "c")
         commands.submit(net.admin, "drain", "b")

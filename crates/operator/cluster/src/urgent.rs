@@ -66,7 +66,7 @@ fn lock(layout: &Layout) -> Result<File> {
     Ok(file.lock().map(|()| file)?)
 }
 
-/// Revokes those of the names that are enrolled. `None` if there are none, if it `needs_all` and one is not, or if the
+/// Revokes those of the names that are enrolled. `None` if there are none, if it `needs_all` and one never was, or if the
 /// directory is small and so quick.
 /// Under approvals only the nodes keep one operator's revocations, and release 0.4.0 would not let go of the edition.
 pub fn revoke_ahead(layout: &Layout, names: &[String], needs_all: bool) -> Result<Option<SavedAhead>> {
@@ -91,7 +91,8 @@ pub fn revoke_ahead(layout: &Layout, names: &[String], needs_all: bool) -> Resul
         Some((name.clone(), exact.or(alike.get(&normal_name(name)).copied())?))
     };
     let found: BTreeMap<String, &Application> = names.iter().filter_map(find).collect();
-    if found.is_empty() || needs_all && names.iter().any(|name| !found.contains_key(name)) {
+    let is_known = |name| found.contains_key(name) || entries.contains_key(name);
+    if found.is_empty() || needs_all && !names.iter().all(is_known) {
         return Ok(None);
     }
 

@@ -261,3 +261,17 @@ fn a_long_pause_and_two_empty_disks_would_cost_nothing_once_they_are_over() {
     let misses = [after_pause, misses_in(&mut net, 10 * SECOND, &pair)];
     timing_bug("P2434", "calls were refused", || assert_eq!(misses, [0, 0], "calls were refused"));
 }
+
+/// Each part of the copy takes longer than the standby waits, as at 10 Mbit/s once TCP has to repeat a packet.
+#[test]
+fn a_copy_would_end_although_each_part_is_slow_to_come() {
+    let (mut net, _) = with_backlog();
+    let standby = net.begin(kill(A, DiskFate::Empty, false).at(Which::Standby));
+    net.wait(SECOND);
+    net.end(standby);
+    let thin = Conditions { mbit_s: Some(2.0), ..Conditions::default() };
+    net.begin(Fault::Line(thin.at(Place::Interface(A, Target::Standby))));
+    net.wait(30 * SECOND);
+    let is_covered = net.status(A).machine.covered;
+    open_bug("S3703", "it has no cover", || assert!(is_covered, "it has no cover"));
+}

@@ -1,0 +1,19 @@
+# L3902: retiring a dead site leaves its waiting keys on one disk, with no alarm
+
+**Known issue.** No fix has landed. It is what is left of [L605](L605.md). Release 0.5.0 has it too.
+
+**Found by** a model testing moves and recoveries with keys waiting.
+
+**Promise.** DSK2: answers are right with one bad machine at a time. [L2444](L2444.md) says that `one-copy` is raised for as long as a key is at risk. One could count the dead site as the first of two lost disks, but `status` is clean in between, and nothing ever sends the key anywhere.
+
+**Steps.** Alice at `a` gets a key for Bob at `e`. Kill `e`, then `move bob --node c --stopped` and `retire-node e`. After 20 s `status` exits with 0 and says "No alarms". Restart `a` with an empty disk.
+
+**Expected** the key, or at least `one-copy` beforehand. **Got** 400. So it is with recovery nodes, and if the master's site is retired and the slave's node loses its disk.
+
+**Control.** If `e` comes back with an empty disk instead, Bob gets the key. So he does if `a` keeps its disk.
+
+**Cause,** as L605 gives it, and not traced again. No key moves until its slave names it, and `one-copy` leaves retired peers out. L605's fix refuses only the retirement of a node that answers.
+
+**A fix to try.** Raise `one-copy` while an issued key's other end is retired. Then send it to the slave's new home, or wrap it.
+
+**Test.** `bugs/cases/l3902_retired_dead_site_leaves_one_copy.py`.
