@@ -358,7 +358,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3725](L3725.md): a moved slave that goes on collecting keeps his bare keys from being wrapped
 - [L3742](L3742.md): a link drops its near device's whole store while the far one answers 404 to everything
 - [L3785](L3785.md): a link drops its near device's whole store if the far one's key service alone is out for 40 s
-- [L3862](L3862.md) (**open**): a link drops its near device's whole store, if the far node restarts while its device's key service is out
+- [L3862](L3862.md): a link drops its near device's whole store, if the far node restarts while its device's key service is out
+- [L3881](L3881.md): an old disk ended keys before it had heard of a rise, if the slave's node was silent for a few seconds
+- [L3902](L3902.md) (**open**): retiring a dead site leaves its waiting keys on one disk, with no alarm
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -479,6 +481,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A3095](A3095.md): `revoke` still waits while `apply --dry-run` is in a pager
 - [A3482](A3482.md): the Java client judges some rare certificates differently from the Rust one
 - [A3685](A3685.md): a file of revocations waits behind a large change
+- [A3864](A3864.md): a file of revocations waited behind a large change, if one of its names is revoked already
 
 ## Wrong answers
 
@@ -1041,6 +1044,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3621](S3621.md) (**open**): at a gateway and its neighbours, a short stall of the standby and then a kill stops the site
 - [S3642](S3642.md) (**open**): after a lost disk, the keys that several stocks send again can fill a thin link
 - [S3701](S3701.md): after a lost disk, a site serves nobody until its recorder has sent the deeds of every waiting key
+- [S3703](S3703.md) (**open**): on a line of 10 Mbit/s, a standby that has restarted begins its copy again and again
 - [S3704](S3704.md): a recovery node stops its own pairs while it takes over a lost site's backlog
 - [S3705](S3705.md): a lost site's backlog holds up every call with a token at its recovery node
 - [S3741](S3741.md): a link stays dry for hours if its far device drops a backlog and answers 503 or an empty batch
@@ -1049,7 +1053,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3760](S3760.md) (**open**): after a lost disk, a backlog still holds up its own retries, and some sites altogether
 - [S3784](S3784.md): a link stays dry for hours if its far device drops a backlog and stops serving its status
 - [S3820](S3820.md): a site that loses its witnesses during a stall of its standby serves nobody, although both machines run
-- [S3861](S3861.md) (**open**): a restart keeps a link dry for hours, if its far device answers 503 for a dropped backlog
+- [S3861](S3861.md): a restart keeps a link dry for hours, if its far device answers 503 for a dropped backlog
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1231,6 +1235,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3602](P3602.md): an overload that has asked for pauses returns again and again
 - [P3603](P3603.md): on a full host, callers that dial for each call are all served late
 - [P3604](P3604.md) (**open**): where syncs take most of a call's time, even one large call at a time makes critical ones late
+- [P3605](P3605.md) (**open**): a small flood of handshakes that begins from nothing leaves its first callers in silence
+- [P3606](P3606.md) (**open**): a lone burst on top of a steady load can be shed although it would drain
 - [P3640](P3640.md) (**open**): in a deep overload of a whole network, some flows get far less than their fair share
 - [P3641](P3641.md) (**open**): on links that hold 20 s of key, some bulk is refused at 90% of the bound as critical traffic starts
 - [P3680](P3680.md) (**open**): the Java client refuses some rare certificates that the Rust one takes
@@ -1238,6 +1244,9 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3726](P3726.md) (**open**): an heir issues keys for 3 s for a far node that has long been down
 - [P3745](P3745.md): a slow far device with a backlog gives under half of its link's rate
 - [P3800](P3800.md): a machine that is slow to reach, but never silent, makes its site miss rekeys
+- [P3860](P3860.md): pairs that ask on one tick, beside a steady load, are shed as a surge
+- [P3863](P3863.md): one slow burst of 300 connections at a starved node is taken for a flood
+- [P3900](P3900.md): beside release 0.5.0, a call waited a second for a question that had no answer
 
 ## Checks that judge wrongly
 
