@@ -6,7 +6,7 @@
 
 **Cause.** Callers had waited 0.65 s while others still came, which was the whole test for a flood.
 
-**Fix.** That test applies only once over 400 have come with no gap of 0.25 s.
+**Fix.** That test applies only once over 400 have come with no gap of 0.25 s. The tester's script then turned nobody away in three bursts.
 
 **Cost.** A small flood from nothing is known only after about 2 s, as it was before P3600 ([P3605](P3605.md)).
 
