@@ -358,6 +358,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3725](L3725.md): a moved slave that goes on collecting keeps his bare keys from being wrapped
 - [L3742](L3742.md): a link drops its near device's whole store while the far one answers 404 to everything
 - [L3785](L3785.md): a link drops its near device's whole store if the far one's key service alone is out for 40 s
+- [L3801](L3801.md) (**open**): an heir can start without a key between two applications of its own site
 - [L3862](L3862.md): a link drops its near device's whole store, if the far node restarts while its device's key service is out
 - [L3881](L3881.md): an old disk ended keys before it had heard of a rise, if the slave's node was silent for a few seconds
 - [L3902](L3902.md) (**open**): retiring a dead site leaves its waiting keys on one disk, with no alarm
@@ -773,6 +774,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3783](W3783.md): a collector's exports report one old disk or crash anew, each time that a recorder's trail turns over
 - [W3786](W3786.md): on a release build, a finished key within a site is still recorded as `expired` after a lost disk
 - [W3787](W3787.md) (**open**): a full recorder drops later own entries while it keeps earlier ones
+- [W3802](W3802.md) (**open**): a retry can get a new key just after both of its site's disks go back, as its witnesses change
 - [W3821](W3821.md): the log says that a standby is back when it has just fallen silent
 - [W3880](W3880.md): before `finalise`, a retry gets new keys if release 0.5.0 succeeds a site that was still fetching its deeds
 
