@@ -15,7 +15,7 @@
 1. `served_per_second` (`policy/demand.rs`) counts the coming key over 10 s, so it claims 102 bytes a second.
 2. `slightness` (`policy/admission.rs`) is set against a fixed 12 bytes a second, and not against the link's ration.
 
-**Fix.** A shipment counts over the time since its stock was last served, up to 160 s. Any stock under half of the ration may borrow half of what a slight one may. Lending it all let greedy stocks empty the savings while the ration was still too loose. A slow stock whose links are short also fetches its next call's key between calls, from its second call on.
+**Fix.** A shipment counts over the time since its stock was last served, up to 160 s. Any stock under half of the ration may borrow three tenths of what a slight one may. Lending it all let greedy stocks empty the savings while the ration was still too loose. A slow stock whose links are short also fetches its next call's key between calls, from its second call on.
 
 **Cost.** Greedy stocks lose what these pairs now get. A pair's first two calls still depend on what the links hold at that moment.
 
