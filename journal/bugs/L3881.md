@@ -1,5 +1,7 @@
 # L3881: an old disk ended keys before it had heard of a rise, if the slave's node was silent for a few seconds
 
+**Known issue.** It is mended only where the witnesses have shown the disk to be old. A key can still get 400 before its raised lifetime, after a restore from just before the rise.
+
 **Found by** a model testing the fix of [K2441](K2441.md). No release has it.
 
 **Promise.** KEY21, that a rise holds for waiting keys. Its exception lets a rise be lost with the disk and settings of the master's node. But [L70](L70.md) confines that to a slave's node that is silent for a whole former lifetime from the restart.
@@ -21,3 +23,5 @@ Each is one run. It also showed with only the disk restored, where a fall had fo
 **Cost.** While that end is silent, such a key can outlive its end by up to a lifetime. A rollback that no witness sees gets no such time.
 
 **Test.** `an_old_disk_waits_to_hear_of_a_rise`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`, between sites and within one. It fails without the fix.
+
+**What is left.** `bugs/cases/l3881_old_disk_ends_keys_before_it_hears_of_a_rise.py` still shows it, with a copy that is a few seconds old. That run was not traced. Probably no witness had noted a later commit, or the node was not admitted while east was down.
