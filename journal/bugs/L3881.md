@@ -25,3 +25,5 @@ Each is one run. It also showed with only the disk restored, where a fall had fo
 **Test.** `an_old_disk_waits_to_hear_of_a_rise`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`, between sites and within one. It fails without the fix.
 
 **What is left.** `bugs/cases/l3881_old_disk_ends_keys_before_it_hears_of_a_rise.py` still shows it, with a copy that is a few seconds old. That run was not traced. Probably no witness had noted a later commit, or the node was not admitted while east was down.
+
+[A patch](../unfinished/L3881-wait-to-hear-the-other-end.patch) gives every loaded key that time until the other end has been heard. The script then held, in one run. But three tests in `ages.rs` found keys kept too long, probably since `on_longest_lifetime` does not ask for a new scan. No seeds were run on it.
