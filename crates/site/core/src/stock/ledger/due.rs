@@ -253,7 +253,9 @@ impl Ledger {
         let held =
             account.entries.get(&untagged).filter(|held| held.stored.key.is_some() && !stock.is_for_guests());
         let age = held.map(|held| account.terms.age(env.now, held));
-        let is_over = age.is_some_and(|age| age.is_issued && age.micros / SECOND >= age.lifetime_s);
+        // A key from an earlier release has no known lifetime until its source has been heard.
+        let is_over =
+            age.is_some_and(|age| age.is_issued && (1..=age.micros / SECOND).contains(&age.lifetime_s));
         // Release 0.5.0 would not answer.
         let is_over = is_over && env.config.topology.allows(AFTER_0_5);
         let must_wait = account.expiring.holds_up(env, untagged, is_over);
