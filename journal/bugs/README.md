@@ -140,6 +140,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3661](K3661.md) (**open**): a slave's node that has just started can serve an expired key
 - [K3662](K3662.md) (**open**): a key that only a stopped copy had gets a whole lifetime again
 - [K3684](K3684.md) (**open**): a finished key within a site can be fetched again after a lost disk, if its keepers had not heard
+- [K3803](K3803.md) (**open**): a key can stay on a restored disk for longer than the search allows
 
 ## Saved data is lost
 
@@ -360,7 +361,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3785](L3785.md): a link drops its near device's whole store if the far one's key service alone is out for 40 s
 - [L3801](L3801.md) (**open**): an heir can start without a key between two applications of its own site
 - [L3862](L3862.md): a link drops its near device's whole store, if the far node restarts while its device's key service is out
-- [L3881](L3881.md): an old disk ended keys before it had heard of a rise, if the slave's node was silent for a few seconds
+- [L3881](L3881.md) (**open**): an old disk ended keys before it had heard of a rise, if the slave's node was silent for a few seconds
 - [L3902](L3902.md) (**open**): retiring a dead site leaves its waiting keys on one disk, with no alarm
 
 ## A revocation does not hold, or one caller stops a node
@@ -1230,8 +1231,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3571](P3571.md): a takeover just after an overload takes our clients half a second
 - [P3572](P3572.md): a standby refuses a caller that knows no other machine
 - [P3590](P3590.md) (**open**): on slow disks, a rekey can be missed just after both of its sites hand over
-- [P3591](P3591.md) (**open**): a node that is catching up over a lossy line can refuse a few milliseconds late
-- [P3592](P3592.md) (**open**): after many faults, a machine of a site with a standby can answer a few milliseconds late
+- [P3591](P3591.md): a node that is catching up over a lossy line can refuse a few milliseconds late
+- [P3592](P3592.md) (**open**): after many faults, a machine can answer a few milliseconds late
 - [P3600](P3600.md): callers that dial for each call hang at a door that has fewer than 400 waiting
 - [P3601](P3601.md): critical rekeys are late in the first moments of an overload
 - [P3602](P3602.md): an overload that has asked for pauses returns again and again
