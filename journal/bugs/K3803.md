@@ -4,6 +4,8 @@
 
 **Found by** the fault search's check of each key's end, on seed 12094722105900, one of 500 with short lifetimes.
 
+Seed 4398046511552 failed that check on an earlier build.
+
 **How it shows.** Node 7 goes back to a disk that is a second old, while node 5 is killed twice. Later it still stores a key that the judge holds to have ended.
 
 **Cause.** Not traced. An old disk gives its keys more time on purpose ([L3881](L3881.md)), but the seed failed before that fix too.
