@@ -76,6 +76,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [overload](decisions/overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
 - [cheap-refusals](decisions/cheap-refusals.md): what a refusal costs, and a bound on the admitted rate.
 - [meeting-an-overload](decisions/meeting-an-overload.md): why its first 50 ms decide, and callers that dial for each call.
+- [limits-beside-0.5.0](measurements/limits-beside-0.5.0.md): the benchmark after the fixes at the limits.
 - [past-capacity](measurements/past-capacity.md): what is served past capacity with those rules, and what stands in the way.
 - [feedback-under-load](decisions/feedback-under-load.md): why a busy network stayed overloaded.
 - [gathering](decisions/gathering.md): sharing commits on an overloaded machine.

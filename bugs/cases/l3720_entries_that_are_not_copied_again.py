@@ -44,9 +44,14 @@ def rekey_at(net: Net, node: str) -> Key:
 
 def recorded_key(net: Net, node: str) -> tuple[Key, str]:
     """With the other machine that has its entry."""
-    key = rekey_at(net, node)
-    wait_for("a copy of the entry", lambda: holders(net, key) - {node})
-    return key, min(holders(net, key) - {node})
+    keys: list[Key] = []
+
+    def has_a_copy() -> bool:
+        keys.append(rekey_at(net, node))
+        return within(5, lambda: holders(net, keys[-1]) - {node})
+
+    wait_for("a key whose entry has a copy", has_a_copy)
+    return keys[-1], min(holders(net, keys[-1]) - {node})
 
 
 @contextmanager

@@ -1,6 +1,6 @@
-# P3592: after many faults, a machine of a site with a standby can answer a few milliseconds late
+# P3592: after many faults, a machine can answer a few milliseconds late
 
-**Known issue.** In one simulated run with areas, moves and overlapping faults, a machine took 208 ms to answer a call. Two of 500 seeds with stalls took 211 and 218 ms.
+**Known issue.** In one simulated run with areas, moves and overlapping faults, a machine took 208 ms to answer a call. Two of 500 seeds with stalls took 211 and 218 ms, and a node with no standby once took 206 ([P3591](P3591.md)).
 
 **Found by** the fault search, on seed 9895696050296, one of 750 with areas.
 

@@ -1231,8 +1231,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3571](P3571.md): a takeover just after an overload takes our clients half a second
 - [P3572](P3572.md): a standby refuses a caller that knows no other machine
 - [P3590](P3590.md) (**open**): on slow disks, a rekey can be missed just after both of its sites hand over
-- [P3591](P3591.md) (**open**): a node that is catching up over a lossy line can refuse a few milliseconds late
-- [P3592](P3592.md) (**open**): after many faults, a machine of a site with a standby can answer a few milliseconds late
+- [P3591](P3591.md): a node that is catching up over a lossy line can refuse a few milliseconds late
+- [P3592](P3592.md) (**open**): after many faults, a machine can answer a few milliseconds late
 - [P3600](P3600.md): callers that dial for each call hang at a door that has fewer than 400 waiting
 - [P3601](P3601.md): critical rekeys are late in the first moments of an overload
 - [P3602](P3602.md): an overload that has asked for pauses returns again and again

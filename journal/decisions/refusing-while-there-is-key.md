@@ -92,3 +92,7 @@ Tidewater's run at 97.3% of the bound was not repeated with these rules.
 
 Prices swing the load of a link between a tenth and three times its inflow, over 15 to 25 s, and its ration by a factor of ten. That is harmless with 10 s of key in hand, but a link leaves a rush with 1 to 3 s.
 The same swings give long paths the tightest ration of the moment ([P3640](../bugs/P3640.md)). Ending them needs prices that are steady in a shortage, and [earlier attempts](explicit-ration.md) at that cost thin networks more than they gained.
+
+## The last tuning
+
+With `light_share` at 0.3, [P6](../bugs/P6.md)'s restart of every node missed 2,720 rekeys on its own seed, and none on three others. So that is 0.5 again, and `eased_part` is 0.5 in place of 0.7, which also passed the local shortage. Neither effect is traced, and the figures above are from before this.
