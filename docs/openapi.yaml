@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Keybraid keys
-  version: 0.5.0
+  version: 0.6.0
   description: ETSI GS QKD 014 as a node serves it. api.md has the rules, the limits and the operator's calls.
   license: { name: MIT or Apache-2.0, identifier: MIT OR Apache-2.0 }
 security:

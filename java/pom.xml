@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>keybraid</groupId>
   <artifactId>keybraid-client</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>Get keys from a Keybraid node, with safe retries</description>
 
   <licenses>
