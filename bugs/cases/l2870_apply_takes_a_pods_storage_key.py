@@ -20,6 +20,7 @@ from bugs.rig import (
     small,
     stage,
 )
+from bugs.rig.kubernetes import start_without_a_cluster
 
 
 def secrets(directory: Path) -> dict[str, dict[str, bytes]]:
@@ -40,15 +41,6 @@ def add_a_pod(net: Net) -> None:
     net.must("add-node", "centre", "--relay-only", "--at-km", 5, 0, "--host", "centre-0.keybraid.keys.svc")
 
 
-def started(net: Net) -> None:
-    # Each of these machines would serve metrics on the same port.
-    for config in net.dir.glob("nodes/*/node.toml"):
-        host = re.findall(r'api_listen = "(.*):', config.read_text())[0]
-        config.write_text(config.read_text().replace("[::]", host))
-    net.must("--offline", "sync")
-    net.install_all()
-
-
 def after_a_pull(net: Net, piet: Path) -> Faults:
     """Olga has applied her directory, and Piet is about to apply his."""
     net.admin("pull", dir=piet)
@@ -61,7 +53,7 @@ def after_a_pull(net: Net, piet: Path) -> Faults:
 def after_another_operators_new_pod(control: bool) -> Faults:
     """In the control Piet copies the directory after the change."""
     with bundle(small(), "--kubernetes", "keys") as net:
-        started(net)
+        start_without_a_cluster(net)
         piet = shutil.copytree(net.dir, scratch() / "piet")
         add_a_pod(net)
         yield from after_a_pull(net, shutil.copytree(net.dir, scratch() / "piet") if control else piet)
@@ -71,7 +63,7 @@ def after_another_operators_new_pod(control: bool) -> Faults:
 def after_another_operators_renewal(control: bool) -> Faults:
     """The control is the same."""
     with bundle(small(), "--kubernetes", "keys") as net:
-        started(net)
+        start_without_a_cluster(net)
         add_a_pod(net)
         piet = shutil.copytree(net.dir, scratch() / "piet")
         net.admin("renew", "--node", "centre")

@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 from bugs.rig import Devices, Faults, Net, bug, bundle, scratch, small, stage
+from bugs.rig.kubernetes import start_without_a_cluster
 from bugs.rig.shapes import toml
 
 
@@ -41,20 +42,11 @@ def from_a_restored_directory(control: bool) -> Faults:
         yield from compare(net.dir, net.second_directory(), "centre")
 
 
-def started(net: Net) -> None:
-    # Each of these machines would serve metrics on the same port.
-    for config in net.dir.glob("nodes/*/node.toml"):
-        host = re.findall(r'api_listen = "(.*):', config.read_text())[0]
-        config.write_text(config.read_text().replace("[::]", host))
-    net.must("--offline", "sync")
-    net.install_all()
-
-
 @bug("L3064", "fixed", seconds=15, root=True)
 def after_another_operators_new_link(control: bool) -> Faults:
     """Olga adds a link with real devices, and Piet pulls. In the control he copies the directory after her change."""
     with bundle(small(), "--kubernetes", "keys") as net:
-        started(net)
+        start_without_a_cluster(net)
         net.must("add-node", "centre", "--relay-only", "--at-km", 5, 0, "--host", "centre-0.keybraid.keys.svc")
         piet = shutil.copytree(net.dir, scratch() / "piet")
         add_devices(net, "centre", "east")

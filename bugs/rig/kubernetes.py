@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import ssl
 from typing import Any
 
@@ -9,6 +10,16 @@ from bugs.rig import Net, must, run, stage, wait_for
 
 PROGRAMS = ["etcd", "kube-apiserver", "kube-controller-manager", "kubectl", "openssl"]
 PODS, TOKEN = "/api/v1/namespaces/keys/pods", "only-for-this-test"
+
+
+def start_without_a_cluster(net: Net) -> None:
+    """Starts the machines that are not pods."""
+    # Each of these machines would serve metrics on the same port.
+    for config in net.dir.glob("nodes/*/node.toml"):
+        host = re.findall(r'api_listen = "(.*):', config.read_text())[0]
+        config.write_text(config.read_text().replace("[::]", host))
+    net.must("--offline", "sync")
+    net.install_all()
 
 
 class Cluster:

@@ -1,6 +1,6 @@
-# S2740: after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
+# S2740: after a large enrolment in a network that has never run, its pods get no Secret
 
-**Known issue.** No fix has landed.
+**Known issue.** It is fixed for a network that runs. For one that has not, put the applications in the first network file.
 
 **Found by** a model trying faults from public reports.
 
@@ -18,8 +18,10 @@
 
 **Cause, traced.** `edition.json` keeps the change's description, and was 1.6 MB alone. `Pod::manifests` (`crates/operator/cluster/src/kubernetes/mod.rs`) cannot leave it out. By reading `crates/site/config/src/edition.rs`, it stays until 128 KiB of newer descriptions follow, or 1,000 changes.
 
-**Fix.** In a network with pods, drop such a description once the trails have it. Exit with 1 while the manifests are behind.
+**Fix.** No description of over 256 KiB is kept once the trails have it, where that was 2 MiB. In a directory with pods, `sync` signs the same files again to drop it. Until then a bundle that is too large gets no Secret, so an apply leaves the cluster's as it is, and the other manifests follow each change. A restore of such a directory no longer fails.
 
-**Elsewhere.** By reading, `renew` in `crates/site/node/src/pod.rs` sends the edition too, so pods cannot save renewals meanwhile.
+**Cost.** A machine that missed such a change, and gets only a later edition, has no line for it in its own trail. Two other trails do. Under approvals the description waits for the next change.
 
-**Test.** `bugs/cases/s2740_one_enrolment_outgrows_every_secret.py`.
+**Left.** The trails learn of each enrolment only from the signed description, so it cannot go before a machine has run, and no pod can start without its edition. It compresses to a quarter, which would only move the limit. By reading, `renew` in `crates/site/node/src/pod.rs` sends the edition too, so pods cannot save renewals until that `sync`.
+
+**Test.** `bugs/cases/s2740_one_enrolment_outgrows_every_secret.py`. Both cases fail without the fix, and the second is expected to fail for what is left.

@@ -132,7 +132,7 @@ pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
         deployment.mark_key_if_shared(&mut mark, |_| true)?;
         mark.commit(deployment.layout.root())?;
         if kubernetes::has_pods(&restoring)? {
-            kubernetes::write_manifests(&restoring)?;
+            kubernetes::follow(&restoring);
         }
         let mut change = Transaction::default();
         link_all(&restoring, root, &mut change)?;

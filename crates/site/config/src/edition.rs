@@ -32,8 +32,8 @@ const PURPOSE: &str = "edition";
 const MAX_HISTORY: usize = 1000;
 /// Earlier changes keep their descriptions, newest first, until they come to this much.
 const MAX_DESCRIPTION_BYTES: usize = 128 << 10;
-/// A longer one goes as soon as the audit trails have it, since every node holds it in memory.
-const MAX_KEPT_DESCRIPTION_BYTES: usize = 2 << 20;
+/// A longer one goes as soon as the audit trails have it, since an edition must fit in a pod's Secret.
+const MAX_KEPT_DESCRIPTION_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -83,6 +83,15 @@ impl Change {
         let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let chain = last.and_then(|last| chain_after(last.id()));
         Self { number, by: signer_name(&operator.identity), unix_ms, what, chain, ..Self::default() }
+    }
+
+    fn description_bytes(&self) -> usize {
+        self.what.iter().map(String::len).sum()
+    }
+
+    /// Whether later editions leave its description out, once the audit trails have it.
+    pub fn is_long(&self) -> bool {
+        self.description_bytes() > MAX_KEPT_DESCRIPTION_BYTES
     }
 
     /// Who made it, as `operator "name"`, and how the ID of their key begins.
@@ -214,12 +223,10 @@ impl Edition {
         }
         let mut bytes = 0;
         for (_, change) in &mut history {
-            let own = change.what.iter().map(String::len).sum::<usize>();
-            if change.number <= entered && (bytes > MAX_DESCRIPTION_BYTES || own > MAX_KEPT_DESCRIPTION_BYTES)
-            {
+            if change.number <= entered && (bytes > MAX_DESCRIPTION_BYTES || change.is_long()) {
                 change.what = Vec::new();
             } else {
-                bytes += own;
+                bytes += change.description_bytes();
             }
         }
         let change = Change::by(

@@ -267,7 +267,11 @@ impl Deployment {
                 && last.is_signed_under(&trust)
                 && shared.iter().all(|(file, text)| last.has(*file, text))
         });
-        if is_same && self.editions.aside.is_empty() && self.unsaved.files.is_empty() {
+        if is_same
+            && self.editions.aside.is_empty()
+            && self.unsaved.files.is_empty()
+            && !self.can_shorten_for_pods()?
+        {
             return Ok(None);
         }
         if last.is_none() && !change.will_exist(&self.layout.operator().cert) {
@@ -297,6 +301,15 @@ impl Deployment {
         let signer = self.operator_credentials(change)?;
         let edition = Edition::sign_abridged(&signer, &parents, what, shared, revocations, self.entered)?;
         check_describable(&edition).map(|()| Some(edition))
+    }
+
+    /// Whether the same files, signed again, would leave out a description that may not fit in a pod's Secret.
+    /// Under approvals that waits for the next change, since `sync` proposes nothing.
+    fn can_shorten_for_pods(&self) -> Result<bool> {
+        let mut changes = self.edition().into_iter().flat_map(Edition::changes);
+        Ok(changes.any(|(_, change)| change.number <= self.entered && change.is_long())
+            && !self.needs_approval()?
+            && crate::kubernetes::has_pods(self.layout.root())?)
     }
 
     pub(crate) fn operator_credentials(&self, change: &Transaction) -> Result<Credentials> {

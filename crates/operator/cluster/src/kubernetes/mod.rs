@@ -103,8 +103,8 @@ impl Pod {
         Ok(own_files(&settings).iter().all(|path| folder.join(path).exists()))
     }
 
-    /// Its Secret's generator, and its StatefulSet.
-    fn manifests(&self, root: &Path) -> Result<(String, String)> {
+    /// Its Secret's generator, unless its bundle is too large for that, and its StatefulSet.
+    fn manifests(&self, root: &Path) -> Result<(Option<String>, String)> {
         let (folder, mut paths, mut named) = (root.join(&self.bundle), Vec::new(), Vec::new());
         let fields = if self.is_node {
             let settings = files::parse(&folder.join("node.toml"), NodeSettings::parse)?;
@@ -137,11 +137,7 @@ impl Pod {
             });
             literals.push(format!("{}=", SharedFile::Directory.name()));
         }
-        ensure!(
-            size(&paths) <= SECRET_BYTES,
-            "{} is more than the 1 MiB that a Secret holds",
-            self.bundle.display()
-        );
+        let fits = size(&paths) <= SECRET_BYTES;
 
         let key = |path: &Path| {
             let text = path.to_string_lossy();
@@ -172,7 +168,7 @@ impl Pod {
             ("NAMESPACE", self.namespace.clone()),
             ("ITEMS", items.unwrap_or_default()),
         ];
-        Ok((generator.to_string(), fill(template, fields.into_iter().chain(own))))
+        Ok((fits.then(|| generator.to_string()), fill(template, fields.into_iter().chain(own))))
     }
 }
 
@@ -222,7 +218,7 @@ pub fn check_room_for_manifests(root: &Path) -> Result<()> {
     })
 }
 
-/// Returns how many pods there are.
+/// Returns how many pods there are. A bundle that is too large fails it only once all else is written.
 pub fn write_manifests(root: &Path) -> Result<usize> {
     let (layout, pods) = (Layout::new(root)?, pods_in(root)?);
     let (mut resources, mut generators, mut written) = (String::new(), String::new(), BTreeSet::new());
@@ -244,15 +240,22 @@ pub fn write_manifests(root: &Path) -> Result<usize> {
         LazyCell::new(|| files::read_json(&layout.map()).is_ok_and(|it: NetworkMap| it.approvals.is_some()));
     let (earlier, mut newly_keyless) =
         (fs::read_to_string(root.join(KUSTOMIZATION)).unwrap_or_default(), Vec::new());
+    let mut too_large = Vec::new();
     for pod in &pods {
         let (generator, stateful_set) = pod.manifests(root)?;
-        if pod.has_keys(root)? || *needs_approval {
-            generators += &format!("  - {generator}\n");
-        } else {
-            let note = format!("  # None for {}, since {} lacks its keys.\n", pod.name, pod.bundle.display());
-            newly_keyless.extend((!earlier.contains(&note)).then_some(&*pod.name));
-            generators += &note;
-        }
+        let none = |why| format!("  # None for {}, since {} {why}.\n", pod.name, pod.bundle.display());
+        generators += &match generator {
+            _ if !pod.has_keys(root)? && !*needs_approval => {
+                let note = none("lacks its keys");
+                newly_keyless.extend((!earlier.contains(&note)).then_some(&*pod.name));
+                note
+            }
+            Some(generator) => format!("  - {generator}\n"),
+            None => {
+                too_large.push(&*pod.name);
+                none("is too large")
+            }
+        };
         put(format!("{}.{}.yaml", pod.namespace, pod.name), stateful_set)?;
     }
     let present: Vec<_> = fs::read_dir(root.join(FOLDER))?.map(|it| Ok(it?.path())).collect::<Result<_>>()?;
@@ -269,6 +272,12 @@ pub fn write_manifests(root: &Path) -> Result<usize> {
             newly_keyless.join(", ")
         );
     }
+    ensure!(
+        too_large.is_empty(),
+        "{} get no new Secret, since their bundles are more than the 1 MiB that one holds. After a large change, \
+         run `sync` once the machines have that",
+        too_large.join(", ")
+    );
     Ok(pods.len())
 }
 
@@ -297,11 +306,16 @@ fn scale_to_nothing(path: &Path) -> Result<Option<String>> {
     Ok(Some(name.into_owned()))
 }
 
-/// After a change to a directory that has manifests. The change stands even if they cannot follow it.
+/// After a change to a directory that has manifests.
 pub(crate) fn follow_change(root: &Path) {
-    if is_ours(&root.join(KUSTOMIZATION))
-        && let Err(cause) = write_manifests(root)
-    {
+    if is_ours(&root.join(KUSTOMIZATION)) {
+        follow(root);
+    }
+}
+
+/// A change or a restore stands even if the manifests cannot follow it.
+pub(crate) fn follow(root: &Path) {
+    if let Err(cause) = write_manifests(root) {
         tracing::warn!("the Kubernetes manifests are out of date: {cause:#}");
     }
 }
