@@ -122,6 +122,7 @@ components:
             properties:
               keybraid_shielded: { type: boolean, description: Split each key over two paths with no relay in common }
             additionalProperties: false
+        extension_optional: { type: array, items: { type: object }, description: Ignored unless the key crosses a gateway }
     KeyIds:
       type: object
       required: [key_IDs]
@@ -149,6 +150,7 @@ components:
             properties:
               key_ID: { $ref: "#/components/schemas/KeyId" }
               key: { type: string, contentEncoding: base64 }
+              key_extension: { type: object, description: What a gateway's peer sent with the key }
         key_container_extension:
           description: Flags that are false are left out
           type: object

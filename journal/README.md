@@ -26,6 +26,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [ages-of-keys](decisions/ages-of-keys.md): one record of an issued key, with its age and lifetime.
 - [serving-before-the-deeds](decisions/serving-before-the-deeds.md): a site on an empty disk, with a backlog to fetch.
 - [quota-overdraft](decisions/quota-overdraft.md): a full quota slows a pair, and never stops it.
+- [finer-rules](decisions/finer-rules.md): the thresholds and rare cases that the manual leaves out.
 - [lost-replies](decisions/lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](decisions/moving-applications.md): keeping keys and the order of IDs through a move.
 - [hybrid-keys](decisions/hybrid-keys.md): hiding every key from its relays and keepers.

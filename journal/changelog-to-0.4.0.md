@@ -432,3 +432,15 @@ The first release.
 - `demo`, `up` and `fault` run a network on one machine; `bundle` deploys one, and `admin` changes it live.
 - `drill`, `simulate` and `plan` test a scenario on real processes, in virtual time and against the bound.
 - A dashboard, `status`, Prometheus metrics and an audit trail show what a network is doing.
+
+## Steps of an upgrade
+
+Take the row for your release, and each later one.
+
+| From | Before | Afterwards |
+|---|---|---|
+| 0.1.0 | Leave any expired or revoked CA. Empty each real link device, and destroy its saved state. Upgrade link simulators first. | `admin sync` from the directory that made the last change, and `admin pull` in its copies |
+| `7c3bf81` | Mend each warning of `admin certs` | `admin sync`, then `trust-ca --role` for any CA that is "for every role" |
+| `9f647e8` | `node --check` on each machine. Stop standbys first. | Destroy copies of data folders. `admin export`, and `apply` that file. |
+| 0.2.0 | Allow 256 MiB more in each data folder | Replace or restore no machine while `one-copy` is raised. `admin replace-witnesses`. |
+| 0.3.0 | Upgrade every audit collector and operator's command. Convert CA files that are not plain PEM. | `plan` again, and take the new alert rules |

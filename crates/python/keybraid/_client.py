@@ -70,7 +70,7 @@ class Client(_Base):
         return _wait(self._native.new_keys(slave, count, bits, shielded), _keys)
 
     def collect_key(self, master: str, key_id: UUID | str) -> Key:
-        """Each key can be collected once. After a failure or a cancellation, ask this client again for the same ID."""
+        """A key is given until it is finished. After a failure or a cancellation, ask this client again for the same ID."""
         return self.collect_keys(master, [key_id])[0]
 
     def collect_keys(self, master: str, key_ids: Iterable[UUID | str]) -> list[Key]:

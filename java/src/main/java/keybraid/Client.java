@@ -97,7 +97,7 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * The keys in the order of {@code ids}, or none. Each can be collected once. After a failure or an interruption, ask
+     * The keys in the order of {@code ids}, or none. Each is given until it is finished. After a failure or an interruption, ask
      * this client again for those IDs, in any order or in parts. A key that may have been collected before says so.
      */
     public List<Key> collectKeys(String master, List<UUID> ids) throws KeybraidException, InterruptedException {
