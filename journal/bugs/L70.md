@@ -11,7 +11,7 @@
 **Cost.** After an old disk, waiting keys get the slave's node's setting if that is longer.
 
 **What no rule can cover.** A restored node has the inputs of one that was never given the rise, if the slave's node never heard of it, has lost its disk too, or is silent until the old lifetime is over.
-The same is so for a rollback that no witness sees, where that node's own setting is the longer one. The key still gets the lifetime that it was issued with: from the restart if the disk is known to be old ([L3881](L3881.md)), and otherwise what was left of it.
+The same is so for a rollback that no witness sees, where that node's own setting is the longer one. While that node is silent, the key gets the lifetime that it was issued with from the restart ([L3881](L3881.md)).
 So the search does not count a rise if a lost disk has taken it or the key from the master's node, or if that node has been paused or down throughout.
 A lost disk is no excuse where every node was given the rise at once, the slave's was running, and no old setting has come back.
 

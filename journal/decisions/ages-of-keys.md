@@ -51,7 +51,7 @@ Two things changed as a result. A guest that arrives after its pair's revocation
 - Ages went with every owner that was asked for. After a lost disk with 32,000 read keys, that refused a bystander on a line of 10 Mbit/s. Read keys need none.
 - A peer's word on the source's last setting looked harmless. It undid a fall that the peer had missed, in 2 of 100 seeds.
 - A destination dated a key by its collection, with the longest lifetime that it had heard of. On an old disk that was too short, and one seed in 900 lost a key to it. Such a disk now takes the other end's longest, or dates nothing.
-- I took a whole lifetime from each restart for mere slack. It was also the time in which an old disk heard of a rise ([L3881](../bugs/L3881.md)), so that keeps it until the other end has answered.
+- I took a whole lifetime from each restart for mere slack. It was also the time in which an old disk heard of a rise ([L3881](../bugs/L3881.md)), so every disk keeps it until the other end has answered. My first mend gave it only to a disk that was known to be old, and the witnesses miss a rollback of a few seconds.
 
 ## What stands in the way
 

@@ -2,7 +2,7 @@
 
 use keybraid_bugs::open_bug;
 use keybraid_core::wire::AFTER_0_5;
-use keybraid_core::{Limits, MILLISECOND, Micros, SECOND, Served};
+use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND, Served};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
 
 use crate::net::*;
@@ -38,6 +38,12 @@ impl Waiting {
             reply.unwrap()
         };
         Self([ask(), ask()], end)
+    }
+
+    /// The slave's node, or else the keepers.
+    fn other_holders(&self, net: &mut Net, pair: &Pair) -> Vec<NodeId> {
+        let keepers = net.pads_of(&self.0[0]).into_iter().map(|(stock, _)| stock.destination);
+        keepers.chain((pair.request.slave_node == B).then_some(B)).collect()
     }
 
     /// One can be collected until its end, and the other is erased within `leeway_s` of that.
@@ -191,14 +197,66 @@ fn an_old_disk_waits_to_hear_of_a_rise() {
             set_lifetime(&mut net, &EVERY_NODE, lifetime_s);
             net.wait(2 * SECOND);
         }
-        let keepers = net.pads_of(&keys.0[0]).into_iter().map(|(stock, _)| stock.destination);
-        let others = Vec::from_iter(keepers.chain((pair.request.slave_node == B).then_some(B)));
+        let others = keys.other_holders(&mut net, &pair);
         let down = Vec::from_iter(others.into_iter().map(|node| net.kill(node, DiskFate::Kept)));
         net.restart(&[A], disk);
         net.wait(8 * SECOND);
         down.into_iter().for_each(|fault| net.end(fault));
         keys.assert_end(&mut net, &pair, 8 + 5);
     });
+}
+
+/// L3881. The witnesses are out of reach during the rise, so they vouch for the copy.
+#[test]
+fn so_does_one_that_nobody_knows_to_be_old() {
+    each_pair(20, |mut net, pair| {
+        let keys = Waiting::for_s(90, &mut net, &pair);
+        net.wait(17 * SECOND);
+        let others = keys.other_holders(&mut net, &pair);
+        let witnesses = EVERY_NODE.into_iter().filter(|node| *node != A && *node != others[0]);
+        let cuts = Vec::from_iter(witnesses.map(|node| net.begin(Fault::Cut(node, Cut::Everyone))));
+        net.wait(200 * MILLISECOND);
+        let disk = net.back_up();
+        set_lifetime(&mut net, &[A], 90);
+        net.wait(200 * MILLISECOND);
+        let (source, silent) = (net.kill(A, disk), net.kill(others[0], DiskFate::Kept));
+        set_lifetime(&mut net, &[A], 20);
+        cuts.into_iter().chain([source]).for_each(|fault| net.end(fault));
+        net.wait(8 * SECOND);
+        net.end(silent);
+        keys.assert_end(&mut net, &pair, 8 + 5);
+    });
+}
+
+/// Only a disk that is known to be old takes the other end's word for a rise that has come and gone.
+#[test]
+fn the_witnesses_note_a_rise_at_once() {
+    for phase_s in 1..=4 {
+        each_pair(20, |mut net, pair| {
+            let keys = Waiting::for_s(60, &mut net, &pair);
+            net.wait((4 + phase_s) * SECOND);
+            let disk = net.back_up();
+            for lifetime_s in [60, 20] {
+                set_lifetime(&mut net, &[A], lifetime_s);
+                net.wait(200 * MILLISECOND);
+            }
+            net.restart(&[A], disk);
+            keys.assert_end(&mut net, &pair, 6);
+        });
+    }
+}
+
+#[test]
+fn a_silent_end_adds_one_lifetime_at_most_however_often_the_source_starts() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
+    let keys = net.ask(&Pair::a_to_b()).unwrap();
+    net.kill(B, DiskFate::Kept);
+    for _ in 0..5 {
+        net.wait(9 * SECOND);
+        net.restart(&[A], DiskFate::Kept);
+    }
+    net.wait(9 * SECOND);
+    assert!(!net.disk_holds(A, keys.keys[0].1.expose()));
 }
 
 /// Release 0.5.0 may have run in between, so nothing that was stored of a key's age can be believed.

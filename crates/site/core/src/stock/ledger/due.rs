@@ -198,8 +198,7 @@ impl Ledger {
     /// When the key is due, and whether that is because it is revoked.
     fn ends_at(&self, env: &Env, place: Place, held: &HeldKey, may_be_behind: bool) -> (Micros, bool) {
         let (stock, stored) = (place.0, &held.stored);
-        let (expiry, sources_turn_ends) =
-            (self.accounts[&stock].terms.expiry(held), self.sources_turn_ends(env));
+        let (expiry, sources_turn_ends) = (self.may_expire_at(env, place, held), self.sources_turn_ends(env));
         let is_left_to_source = may_be_behind && stored.dropped.is_some();
         let is_revoked = !is_left_to_source && self.deposits.is_dead(env, place, stored);
         let ends_at = match is_revoked {
@@ -272,7 +271,7 @@ impl Ledger {
     /// Returns whether the key's lifetime is over by this node's own count.
     pub(super) fn hurry_own_expiry(&mut self, env: &mut Env, place @ (stock, untagged): Place) -> bool {
         let has_expired = |held: &HeldKey| {
-            held.stored.key.is_some() && !held.is_pad && env.now >= self.accounts[&stock].terms.expiry(held)
+            held.stored.key.is_some() && !held.is_pad && env.now >= self.may_expire_at(env, place, held)
         };
         if !self.get(stock, untagged).is_some_and(has_expired) {
             return false;

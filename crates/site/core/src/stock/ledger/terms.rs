@@ -2,8 +2,9 @@
 //!
 //! A key has the lifetime in its [stamp](super::ages), or any longer one that has been in force at its source since.
 //! So no change shortens its life, and none needs a key to be stored again.
-//! The source ends it. The destination may have missed a rise, or counted time that its source has not, so it keeps a key
-//! for ten minutes more. Then it [drops](super::dropped) it.
+//! The source ends it, and after a start first waits to hear of any rise that its disk may have missed.
+//! The destination may have missed a rise, or counted time that its source has not, so it keeps a key for ten minutes more.
+//! Then it [drops](super::dropped) it.
 //!
 //! A key for a foreign slave is promised only for a minute after its last try. One whose reading a crash may have taken gets just that.
 
@@ -21,7 +22,7 @@ use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Record};
 use crate::mac::mac;
 use crate::running_time::RunningTime;
-use crate::wire::{Age, Message, StockId, TermsMessage};
+use crate::wire::{Age, Message, Place, StockId, TermsMessage};
 use crate::{AppName, KeyId, Micros, Revocations, Revoked, SECOND};
 
 /// Keeps a message within its limit, whatever the names.
@@ -85,6 +86,8 @@ pub(super) struct Terms {
     fell_at: Micros,
     /// The longest lifetime of the other node's keys, as far as this session has said.
     pub peers_longest_s: u64,
+    /// The other node has told this run that, and what it last heard of the source's setting.
+    has_heard_peer: bool,
     /// Longer lifetimes than today's, each with when it was last in force.
     earlier: Vec<(Micros, u64)>,
     /// The longest lifetime in any key's stamp, if that may be above all of those, and when such a key was last stamped.
@@ -107,20 +110,36 @@ pub(super) struct Terms {
 impl Terms {
     /// When the key ends, on the process's clock.
     pub fn expiry(&self, held: &HeldKey) -> Micros {
-        let Stamp { at, age } = self.stamp_of(held);
         if held.stored.dropped.is_some() {
-            return self.time.reaches(at + DROPPED_KEPT);
+            return self.time.reaches(self.stamp_of(held).at + DROPPED_KEPT);
         }
         let lifetime = self.lifetime_of(held).saturating_mul(SECOND);
-        let margin = if age.is_issued && self.destinations_s.is_none() { 0 } else { UNISSUED_LIFETIME };
-        let end = self.time.reaches((at + margin).saturating_add(lifetime).saturating_sub(age.micros));
-        // An old disk gives the other end a whole lifetime in which to tell it of a rise.
-        let is_in_doubt = self.rolled_back_at >= Some(at);
-        let end = if is_in_doubt { end.max(self.time.reaches(0).saturating_add(lifetime)) } else { end };
+        let end = self.time.reaches(self.reading_at_end(held, lifetime));
         match held.is_export_in_doubt() {
             true => end.min(held.wanted_at.max(self.time.reaches(0)) + lifetime.min(MOVED_ON_AFTER)),
             false => end,
         }
+    }
+
+    fn reading_at_end(&self, held: &HeldKey, lifetime: Micros) -> Micros {
+        let Stamp { at, age } = self.stamp_of(held);
+        let margin = if age.is_issued && self.destinations_s.is_none() { 0 } else { UNISSUED_LIFETIME };
+        (at + margin).saturating_add(lifetime).saturating_sub(age.micros)
+    }
+
+    /// Whether this disk may have missed a rise of the key's lifetime. `is_unheard` if a node that would know is silent.
+    ///
+    /// That node has a whole lifetime from the start in which to say. Further starts add nothing to it.
+    fn may_have_missed_rise(&self, env: &Env, held: &HeldKey, is_unheard: impl FnOnce() -> bool) -> bool {
+        let (at, lifetime) = (self.stamp_of(held).at, self.lifetime_of(held).saturating_mul(SECOND));
+        let from = self.reading_at_end(held, lifetime).min(self.time.resumed);
+        env.now < self.time.reaches(from.saturating_add(lifetime))
+            && (self.rolled_back_at >= Some(at)
+                || at <= self.time.resumed && (env.tenure.disk_may_be_old() || is_unheard()))
+    }
+
+    fn awaits_peer(&self) -> bool {
+        !self.has_heard_peer || self.lacks_ages
     }
 
     /// A key that release 0.5.0 stored, or a run before `finalise`, counts from when the running time began.
@@ -226,6 +245,12 @@ impl Terms {
             {
                 env.journal.hurry();
             }
+            // So the witnesses can tell that a copy from before a rise is old.
+            if stock.source == env.me()
+                && self.stored.as_ref().is_some_and(|old| old.lifetime_s < self.lifetime_s)
+            {
+                env.journal.witness_lazily(env.now);
+            }
             env.journal.put(Record::Terms(stock), self.stored.insert(stored));
         }
     }
@@ -265,6 +290,22 @@ impl Terms {
 }
 
 impl Ledger {
+    /// When the key may be ended as expired. Nobody is promised the time that doubt adds, since one message can end that.
+    pub(super) fn may_expire_at(&self, env: &Env, place @ (stock, _): Place, held: &HeldKey) -> Micros {
+        let terms = &self.accounts[&stock].terms;
+        let expiry = terms.expiry(held);
+        // The witnesses do not see every rollback, so any disk waits for the key's destination or its keepers.
+        let is_unheard = |stock: StockId| {
+            stock.peer_of(env.me()).is_some_and(|peer| !env.is_retired(peer))
+                && self.find_account(stock).is_some_and(|it| it.holds_keys() && it.terms.awaits_peer())
+        };
+        let is_put_off = env.now >= expiry
+            && stock.source == env.me()
+            && !held.is_export_in_doubt()
+            && terms.may_have_missed_rise(env, held, || self.stocks_of(place).any(is_unheard));
+        if is_put_off { env.now + 1 } else { expiry }
+    }
+
     /// It leaves out those that a source still has as its setting.
     pub fn longest_own_lifetime_s(&self, env: &Env) -> u64 {
         let of_stocks = self.accounts.values().map(|it| (it.terms.longest_s(), it.terms.sources_s));
@@ -393,7 +434,8 @@ impl Ledger {
     }
 
     pub fn on_longest_lifetime(&mut self, stock: StockId, lifetime_s: u64) {
-        self.account(stock).terms.peers_longest_s = lifetime_s;
+        let terms = &mut self.account(stock).terms;
+        (terms.peers_longest_s, terms.has_heard_peer) = (lifetime_s, true);
         // The other node may be a keeper.
         let own = self.accounts.iter_mut().filter(|(id, _)| [id.source, id.destination] == [stock.source; 2]);
         for terms in own.map(|(_, account)| &mut account.terms) {
