@@ -71,7 +71,10 @@ impl Ledger {
         let micros = if is_destination { 0 } else { own.micros.saturating_sub(UNISSUED_LIFETIME) };
         let age = own.merge(Age { micros, ..Age::issued(lifetime_s) });
         if age != own {
-            held.stored.stamp = account.terms.stamp(env.now, age);
+            let (old, new) = (account.terms.stamp_of(held), account.terms.stamp(env.now, age));
+            // A deed may be older than the last rise, so a key that was dated already may still have missed that.
+            let longer = Stamp { age: Age { lifetime_s: age.lifetime_s, ..old.age }, ..old };
+            held.stored.stamp = if own.is_issued && !is_destination { longer } else { new };
             account.first_expiry = account.first_expiry.min(account.terms.expiry(held));
         }
     }

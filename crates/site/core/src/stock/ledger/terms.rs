@@ -92,7 +92,7 @@ pub(super) struct Terms {
     earlier: Vec<(Micros, u64)>,
     /// The longest lifetime in any key's stamp, if that may be above all of those, and when such a key was last stamped.
     longest_stamped: Option<(Micros, u64)>,
-    /// When this run found its disk to be old. A key that has not been stamped since may have missed a rise.
+    /// When this run resumed, if its disk is old. A key that has not been stamped since may have missed a rise.
     rolled_back_at: Option<Micros>,
     /// A run found its disk to be old, and has yet to be told every key's age.
     pub lacks_ages: bool,
@@ -133,9 +133,9 @@ impl Terms {
     fn may_have_missed_rise(&self, env: &Env, held: &HeldKey, is_unheard: impl FnOnce() -> bool) -> bool {
         let (at, lifetime) = (self.stamp_of(held).at, self.lifetime_of(held).saturating_mul(SECOND));
         let from = self.reading_at_end(held, lifetime).min(self.time.resumed);
-        env.now < self.time.reaches(from.saturating_add(lifetime))
-            && (self.rolled_back_at >= Some(at)
-                || at <= self.time.resumed && (env.tenure.disk_may_be_old() || is_unheard()))
+        at <= self.time.resumed
+            && env.now < self.time.reaches(from.saturating_add(lifetime))
+            && (self.rolled_back_at >= Some(at) || env.tenure.disk_may_be_old() || is_unheard())
     }
 
     fn awaits_peer(&self) -> bool {
@@ -392,7 +392,7 @@ impl Ledger {
     /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
     pub fn on_old_disk(&mut self, env: &mut Env) {
         for (stock, account) in self.accounts.iter_mut() {
-            account.terms.rolled_back_at = account.holds_keys().then_some(env.running_time.at(env.now));
+            account.terms.rolled_back_at = account.holds_keys().then_some(env.running_time.resumed);
             if account.holds_keys() && stock.peer_of(env.me()).is_some() {
                 (account.terms.lacks_ages, account.asking.from) = (true, Some(0));
             }
