@@ -68,7 +68,10 @@ impl Machine {
             }
             (Leftovers::Skipped(stock, ranges), _) => {
                 let offer = self.parts.disk.overwritten.leftovers(stock, &ranges);
-                let offer = offer.or_else(|| self.stopped_ledger()?.accounts.leftovers(me, stock, &ranges));
+                let offer = offer.or_else(|| {
+                    let offer = self.stopped_ledger()?.accounts.leftovers(me, stock, &ranges)?;
+                    offer.with_ages(self.parts.disk.records()?, stock)
+                });
                 Vec::from_iter(offer.map(|it| Leftovers::Keys(stock, it.keys, it.end)))
             }
             (Leftovers::Keys(stock, keys, end), Some(node)) => {

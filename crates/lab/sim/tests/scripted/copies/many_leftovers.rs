@@ -197,19 +197,16 @@ fn a_key_that_has_come_back_expires_and_stays_away() {
     }
 }
 
-/// The first key is 15 s old by the time that the last is issued.
+/// K3662. The first key is 15 s old by the time that the last is issued.
 #[test]
-fn a_key_that_comes_back_would_keep_its_age() {
+fn a_key_that_comes_back_keeps_its_age() {
     let pair = odd(&Pair::new(1, A, B));
     let net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
     let mut story = Story::on(net, &[A], &vec![pair.clone(); 75]);
     story.heal();
     story.net.wait(10 * SECOND);
     assert!(story.reply(&pair, 74).is_ok());
-    let is_served = story.reply(&pair, 0).is_ok();
-    keybraid_bugs::open_bug("K3662", "a whole lifetime", || {
-        assert!(!is_served, "it has had a whole lifetime again")
-    });
+    assert!(story.reply(&pair, 0).is_err(), "it has had a whole lifetime again");
 }
 
 /// Only one node goes back, to before the key or to empty disks, so its peers know that the key has ended.

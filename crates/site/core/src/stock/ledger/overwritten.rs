@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::skipped::{Offer, may_be_issued};
-use super::terms::stored_lifetime_s;
+use super::stamp::StoppedClock;
 use super::{Preload, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::UNISSUED_LIFETIME;
@@ -87,14 +87,14 @@ impl Overwritten {
         let near = names.into_iter().filter(is_near);
         let has = load(near.filter_map(|name| Some((name.clone(), new(name)?.clone().into()))).collect());
         for (stock, entries) in had.accounts.into_entries() {
-            let lifetime_s =
-                old.get(&Record::Terms(stock).key()).and_then(|it| stored_lifetime_s(it.expose()));
+            let clock = StoppedClock::of(old, stock);
             for (untagged, held) in entries.into_keys() {
                 if may_be_issued(me, stock, &held)
                     && has.get(stock, untagged).is_none()
                     && is_skipped(stock, untagged.serial()..untagged.serial() + 1)
                 {
-                    let kept = Kept { stored: held.stored, since: None, lifetime_s, is_on_disk: false };
+                    let stored = StoredKey { stamp: clock.undate(held.stored.stamp), ..held.stored };
+                    let kept = Kept { stored, since: None, lifetime_s: clock.longest_s, is_on_disk: false };
                     self.0.entry(stock).or_default().entry(untagged).or_insert(kept);
                 }
             }

@@ -5,11 +5,13 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use super::stamp::{Stamp, StoppedClock};
 use super::{Account, Accounts, HeldKey, Ledger, Promise, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::journal::{self, Records};
 use crate::serials::{self, Serials};
-use crate::wire::{Issued, Place, StockId};
+use crate::wire::{Age, Issued, Place, StockId};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, SECOND, Secret};
 
 /// Each run that binds keys adds one. Past the first number, those go whose keys would have expired by the clock.
@@ -37,6 +39,16 @@ impl Offer {
             has_room
         });
         Some(Self { keys: lowest.collect(), end: last.0.serial() + 1 })
+    }
+
+    /// For keys that are offered straight from these records.
+    pub fn with_ages(mut self, records: &Records, stock: StockId) -> Option<Self> {
+        let clock = StoppedClock::of(records, stock);
+        for (_, record) in &mut self.keys {
+            let stored: StoredKey = journal::decode(record.expose())?;
+            *record = encode_secret(&StoredKey { stamp: clock.undate(stored.stamp), ..stored });
+        }
+        Some(self)
     }
 }
 
@@ -178,7 +190,10 @@ impl Ledger {
         }
         let head =
             StoredKey { key, tag_key, single_path, stage, paths, issued, revoked, ..StoredKey::default() };
-        self.restore(env, stock, untagged, StoredKey { refuses_single_path, is_hybrid, ..head });
+        // The copy has missed any rise since it stopped.
+        let lifetime_s = self.age_of_lost(env, stock).lifetime_s.max(stored.stamp.age.lifetime_s);
+        let stamp = Stamp::told(env, stock, Age { lifetime_s, ..stored.stamp.age });
+        self.restore(env, stock, untagged, StoredKey { refuses_single_path, is_hybrid, stamp, ..head });
         self.may_lack_wraps |= stock.source == stock.destination;
         env.journal.hurry();
     }
