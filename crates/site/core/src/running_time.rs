@@ -6,6 +6,7 @@
 //! Release 0.5.0 would not keep it up. So it is stored only after `finalise`, and until then each run begins a new count.
 
 use crate::journal::{self, Journal, Record};
+use crate::planted::{self, Bug};
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// It goes with any commit that comes this long after it was last stored.
@@ -36,7 +37,7 @@ impl RunningTime {
 
     /// Call as the run starts, with the latest reading that any key on the disk has.
     pub fn resume(&mut self, now: Micros, latest: Micros) {
-        if !self.is_continued {
+        if !self.is_continued || planted::has(Bug::ForgetAges) {
             self.began = latest + 1;
         }
         self.resumed = self.resumed.max(latest).max(self.began);

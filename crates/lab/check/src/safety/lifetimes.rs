@@ -54,13 +54,15 @@ impl Safety {
         let &Exchange { ends: (source, _), asked_s, acknowledged_s, collected_s, .. } = exchange;
         let outages = &self.outages;
         let losses = outages.crashes.iter().chain(&outages.discards);
-        let losses = Vec::from_iter(losses.filter(|it| it.loses_from_s < f64::INFINITY));
-        let has_lost_disk = losses.iter().any(|it| it.node == source && it.unnoticed_until_s >= asked_s);
+        // A disk that was lost before the call took no record of these keys.
+        let losses = losses.filter(|it| it.loses_from_s < f64::INFINITY && it.unnoticed_until_s >= asked_s);
+        let losses = Vec::from_iter(losses);
+        let has_lost_disk = losses.iter().any(|it| it.node == source);
         // Until the other end has been told of a key, only its deed has its lifetime. Any node may be the recorder,
         // and a site with a standby has none.
         let is_untold = losses.iter().any(|it| {
             let told_by_s = outages.reported_by_s(exchange.ends, acknowledged_s + AGE_TOLD_AFTER_S);
-            it.node == source && it.at_s < told_by_s && it.unnoticed_until_s >= asked_s
+            it.node == source && it.at_s < told_by_s
         });
         if is_untold && outages.standbys.contains(&source)
             || has_lost_disk
