@@ -44,14 +44,15 @@ def rekey_at(net: Net, node: str) -> Key:
 
 def recorded_key(net: Net, node: str) -> tuple[Key, str]:
     """With the other machine that has its entry."""
-    keys: list[Key] = []
+    key = rekey_at(net, node)
+    wait_for("a copy of the entry", lambda: holders(net, key) - {node})
+    return key, min(holders(net, key) - {node})
 
-    def has_a_copy() -> bool:
-        keys.append(rekey_at(net, node))
-        return within(5, lambda: holders(net, keys[-1]) - {node})
 
-    wait_for("a key whose entry has a copy", has_a_copy)
-    return keys[-1], min(holders(net, keys[-1]) - {node})
+def stop_witness(net: Net, name: str, node: str) -> None:
+    """Ends once the node has all its voters again. With two of three down it could name no recorder."""
+    net.stop(name)
+    wait_for(f"{name}.standby to vote", lambda: f'"{name}.standby" now votes' in net[node].log.read_text())
 
 
 @contextmanager
@@ -88,7 +89,7 @@ def a_recorders_standby_is_removed(control: bool) -> Faults:
         key, recorder = recorded_key(net, "east")
         while not recorder.endswith(".standby"):
             stage(len(stopped) < 4, "no second machine becomes the recorder")
-            net.stop(recorder)
+            stop_witness(net, recorder, "east")
             stopped.append(recorder)
             key, recorder = recorded_key(net, "east")
         with comparing(net, *stopped):

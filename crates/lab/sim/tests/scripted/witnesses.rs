@@ -1,6 +1,7 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
 mod only_two;
+mod paired;
 mod unrecovered;
 
 use keybraid_core::wire::{BindingMessage, ChannelId, Message, Packet, StockId};

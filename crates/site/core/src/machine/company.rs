@@ -1,7 +1,7 @@
 //! Who else may be answering this node's applications, or has a part in each answer.
 
 use super::{Machine, MachineId, State};
-use crate::Company;
+use crate::{Company, Side};
 
 impl Machine {
     /// The standby and the recorder that its replies wait for, while it runs the node.
@@ -9,6 +9,12 @@ impl Machine {
         let State::Active(active) = &self.state else { return Vec::new() };
         let standby = active.standbys_run().map(|_| self.parts.port.me().partner());
         standby.into_iter().chain(self.parts.election.view().recorders.member.map(|it| it.machine)).collect()
+    }
+
+    /// The second machines that vote for their nodes, in the last view that it knows.
+    pub fn voting_standbys(&self) -> impl Iterator<Item = MachineId> {
+        let machines = self.parts.election.view().witnesses.iter().map(|it| it.machine);
+        machines.filter(|it| it.side == Side::Second)
     }
 
     /// Whether the last view that it knows names this run as the active one, even if it has stepped down since.

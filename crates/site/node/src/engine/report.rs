@@ -82,6 +82,17 @@ impl Engine {
         self.disk.submit(Job::Note(Event::new("role", "the node").with("role", word(role))));
     }
 
+    /// Until a witness's second machine votes, the loss of another witness may leave too few to name it.
+    pub(super) fn note_voters(&mut self) {
+        if self.machine.voting_standbys().eq(self.voting_standbys.iter().copied()) {
+            return;
+        }
+        let before = std::mem::replace(&mut self.voting_standbys, self.machine.voting_standbys().collect());
+        for machine in self.voting_standbys.iter().filter(|it| !before.contains(it)) {
+            tracing::info!("{:?} now votes in place of its partner", self.config.machine_name(*machine));
+        }
+    }
+
     pub(super) fn log_alarm(&mut self, alarm: Alarm, raised: bool) {
         if raised {
             self.alarms.insert(alarm, tokio::time::Instant::now());
