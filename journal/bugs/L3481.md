@@ -12,6 +12,8 @@
 
 **No rule for one Secret can mend it.** The copy is, byte for byte, the first directory as it was before the file came. That one had to give the pod a Secret, since a gateway's first apply may come before its `gateway.toml`. So the copy must too.
 
+**Nor is it enough to leave a gateway's Secret alone** where the directory lacks that file. A pod with real devices mounts only its `items`, and such a directory cannot list the files that `gateway.toml` names. The pod would then not start at all. This was traced by reading, and not built.
+
 **A fix to try.** Give the gateway's files a second, optional Secret, which only a directory that has them generates. Pods are not restarted by an apply, so running ones would still need the files in the first, and no apply could then take a gateway's file away. It was not attempted, since no cluster was at hand to test that.
 
 **Test.** `without_its_gateway_file` in `bugs/cases/l3064_apply_still_takes_a_pods_keys.py`.
