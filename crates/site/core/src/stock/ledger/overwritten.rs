@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::skipped::{Offer, may_be_issued};
-use super::stamp::StoppedClock;
+use super::stopped_clock::StoppedClock;
 use super::{Preload, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::UNISSUED_LIFETIME;

@@ -5,8 +5,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::stamp::{Stamp, StoppedClock};
-use super::{Account, Accounts, HeldKey, Ledger, Promise, StoredKey};
+use super::stopped_clock::StoppedClock;
+use super::{Account, Accounts, HeldKey, Ledger, Promise, Stamp, StoredKey};
 use crate::encoding::encode_secret;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{self, Records};

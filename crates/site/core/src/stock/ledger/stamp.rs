@@ -2,9 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::terms::stored_lifetime_s;
 use crate::env::Env;
-use crate::journal::{self, Record, Records};
 use crate::wire::{Age, StockId};
 use crate::{Micros, SECOND};
 
@@ -24,35 +22,6 @@ impl Stamp {
             at: 0,
             age: if age.is_issued { Age { micros: age.micros.min(most), ..age } } else { Age::default() },
         }
-    }
-}
-
-/// What a disk that no run has says of one stock's time. No other disk could read its stamps.
-pub(super) struct StoppedClock {
-    /// The first and the last reading of its running time.
-    readings: Option<(Micros, Micros)>,
-    /// The longest lifetime of any key.
-    pub longest_s: Option<u64>,
-}
-
-impl StoppedClock {
-    pub fn of(records: &Records, stock: StockId) -> Self {
-        let stored = |record: Record| records.get(&record.key()).map(|it| it.expose());
-        Self {
-            readings: stored(Record::RunningTime).and_then(journal::decode),
-            longest_s: stored(Record::Terms(stock)).and_then(stored_lifetime_s),
-        }
-    }
-
-    /// Gives the key's age as of the last reading. It is dated as it is entered, so the time in between errs long.
-    pub fn undate(&self, Stamp { at, age }: Stamp) -> Stamp {
-        let known = self.readings.zip(self.longest_s).filter(|((began, _), _)| age.is_issued && at >= *began);
-        let age = known.map(|((_, last), longest_s)| Age {
-            micros: age.micros.saturating_add(last.saturating_sub(at)),
-            lifetime_s: age.lifetime_s.max(longest_s),
-            ..age
-        });
-        Stamp { at: 0, age: age.unwrap_or_default() }
     }
 }
 
