@@ -1,13 +1,19 @@
-# W3802: a retry can get a new key just after both of its site's disks go back, as its witnesses change
+# W3802: a retry can get a new key if both of its site's disks go back, and the first machine to lead then dies
 
-**Known issue.** It is past the fault budget, and no ID is used twice. No fix has been tried.
+It is past the fault budget, and no ID is used twice.
 
-**Found by** the fault search, on seed 2199117455849, one of 500 with changes of witnesses. It passes on 0.5.0, and fails from `bc15efe4` or before. Any change of timing redraws a seed, so it may be older.
+**Found by** the fault search, on seed 2199117455849, and traced by a model.
 
 **Promise.** RTY1, for as long as the recorder's disk is whole.
 
-**How it shows.** Node 1 serves a token at 10.73 s, and the slave collects the key. At 10.81 s both of its machines go back to disks from 10.55 s, and the active one is killed again as it starts. Its list of witnesses changes twice meanwhile. A retry at 11.34 s gets another key.
+**How it showed.** Node 1 serves a token at 10.73 s, and its recorder stores that. At 10.81 s both machines go back to disks from 10.55 s, which the witnesses cannot notice. The first machine seals the recorder, fetches the token, proposes a view with its partner as standby, and is killed before its first commit. The partner takes over at 11.33 s, and a retry gets another key. The seed's changes of witnesses play no part.
 
-**Cause.** Not traced. A reply beside a standby waits only 60 ms for the recorder, so look first at whether that had the token.
+**Cause.** A run that the view names was spared the recorder, since a member has every commit. But what the first machine had fetched was in no commit yet. So the partner led from its old disk, and its copy of the facts then erased the token at the recorder too.
 
-**Test.** `a_seed_of_w3802_gives_a_retry_a_new_key` in `crates/lab/sim/tests/search.rs`.
+**Fix** (`machine/roles/waiting.rs`). A member is spared only if its disk's last commit is by one of the view's members. Otherwise it seals the recorder, as a restarted site does.
+
+**Elsewhere.** The recorder's word on lately delivered keys comes with the same answer, so it was lost likewise, and is mended too. An heir always seals.
+
+**Cost.** A takeover before the view's first commit has reached the standby takes a round trip to the recorder, or a second more if that is silent.
+
+**Tests.** `and_then_the_first_machine_to_lead` in `crates/lab/sim/tests/scripted/standbys/fire.rs`, which failed without the fix, and the seed in `crates/lab/sim/tests/search.rs`.
