@@ -1,0 +1,17 @@
+# S4101: a link stays dry for good, if its far device answers 503 for dropped keys and its near one is slow
+
+**Known issue.** A link never gets past keys that its far device has dropped and answers 503 for, if the near device serves only twice the link's rate.
+
+**Found by** a model testing the fix of [S3861](S3861.md), on 533d7285. Release 0.5.0 and 17320b8a stay dry too. In one run b8b24627 got past it in 160 s.
+
+**Promise broken.** `docs/devices.md`: the near end drops its backlog until the two agree, at four times the link's rate.
+
+**Steps.** A link makes 20 kbit/s, and its near device serves 40. The far one keeps each key for 20 s, and answers 503 for one that it lacks. Start the nodes with a backlog of 23 s.
+
+**Expected** that the backlog shrinks. **Got** no key in 300 s, while the backlog grew steadily from 1,800 keys to 10,200.
+
+**Control.** If the far device answers 400, the pair is served after a minute.
+
+**Cause.** `Device::on_doubtful` in `carrier/link/devices.rs` ends each flush after `FLUSH_TIME`, 2 s, and nothing is drawn during the next try, which takes at least 2.5 s. So this device is emptied at two thirds of the link's rate. `on_lacking` lets a flush last a quarter of the trouble so far. With a fixed backlog, a near device of three times the rate dropped 0.9 times the rate.
+
+**Test.** `bugs/cases/s4101_doubtful_flush_falls_behind.py`, expected to fail.
