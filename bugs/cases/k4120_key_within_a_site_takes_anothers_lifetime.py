@@ -28,7 +28,10 @@ def after_an_old_disk(control: bool) -> Faults:
         net["west"].restore(snapshot)
         net.start("west")
         net.settle()
-        stage(within(10, lambda: "rolled-back" in str(net["west"].alarms())), "the disk was not seen to be old")
+        stage(
+            within(10, lambda: "rolled-back" in str(net["west"].alarms())),
+            "the disk was not seen to be old",
+        )
         time.sleep(2.5 * LIFETIME)
         if net.caller("carol").collect("alice", keys) == "ok":
             yield f"a key with a lifetime of {LIFETIME} s is still served after {now() - began:.0f} s"
