@@ -3,7 +3,18 @@
 import time
 from typing import Any
 
-from bugs.rig import Answer, Devices, Faults, Key, bug, deploy, pair, rekey, stage, within
+from bugs.rig import (
+    Answer,
+    Devices,
+    Faults,
+    Key,
+    bug,
+    deploy,
+    pair,
+    rekey,
+    stage,
+    within,
+)
 
 KBPS, SECONDS = 20, 40
 KEYS_PER_S = KBPS * 1000 / 256
