@@ -140,9 +140,10 @@ impl Chapter<'_> {
             let pad = row.pad.or(theirs.pad);
             return self.keep(Stored { fate, pad, entry: None, was_copied: true, ..row }, 0).map(drop);
         }
-        // The slave's token closes only the pad that was claimed, so no other may hide the key any longer.
+        // The slave's token closes only the pad that was claimed, so no other may hide the key any longer. A claim names
+        // no pad, so a row that one has marked has yet to hear which: every book is then sent that, the claimant's too.
         if let (Fate::Claimed, Some(entry)) = (fate, &theirs.entry)
-            && row.fate != Fate::Claimed
+            && (row.fate != Fate::Claimed || !row.was_copied)
             && row.entry.as_ref().is_none_or(|own| own.pad != entry.pad)
         {
             let entry = Entry { has_twin: entry.has_twin || row.entry.is_some(), ..entry.clone() };

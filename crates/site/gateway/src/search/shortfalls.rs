@@ -13,9 +13,22 @@ use crate::messages::Status::Relayed;
 /// K2404.
 #[test]
 fn a_key_that_comes_to_both_machines_at_once_leaves_under_one_token() {
+    leaves_under_one_token_at("city");
+}
+
+/// K4140.
+#[test]
+fn so_it_does_if_its_slave_lives_at_the_gateway() {
+    leaves_under_one_token_at("gate");
+}
+
+fn leaves_under_one_token_at(home: &'static str) {
     let has_standbys =
         |world: &World| ["gate", "city"].iter().all(|node| world.network(0).machines(node, "").len() == 2);
     where_first(has_standbys, async |world| {
+        if world.network(0).home("alice") != home {
+            world.amend(0, |network| network.homes.get_mut("alice").unwrap().push(home));
+        }
         sleep(SETTLING).await;
         let (pair, mut twice) = (pair("alice"), 0);
         for number in 1..=100 {
