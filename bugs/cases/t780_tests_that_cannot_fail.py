@@ -6,7 +6,7 @@ from bugs.case import Faults, all_cases, bug
 from bugs.known_issues import marks
 
 # No other bug may join these.
-BY_TIMING = "A2408 P2430 P2431 P2432 P2434 P2435 P2455 P2734 S2121 S2424 S2425 S2700 S3001 S3002 W2892"
+BY_TIMING = "A2408 P2430 P2431 P2432 P2434 P2435 P2455 P2734 S2121 S2424 S2425 S2700 S3001 S3002"
 
 
 @bug("T780", "open", "passes whether or not it shows", seconds=5)

@@ -85,6 +85,34 @@ fn rows<'a>(report: &'a Value, table: &str, with: Value) -> Vec<&'a Value> {
     report[table].as_array().unwrap().iter().filter(fits).collect()
 }
 
+/// W2892.
+#[tokio::test]
+async fn what_a_killed_machine_had_yet_to_save_is_in_doubt_and_no_more_once_it_was_saved() {
+    let mut net = Net::start(SMALL).await;
+    let (alice, bob, mut seen) = (net.app("alice"), net.app("bob"), Seen::default());
+    let west = net.cluster.operator().unwrap().map.machine_named("west").unwrap();
+    let mut doubts = Vec::new();
+    for is_saved in [false, false, true] {
+        let goal = seen.keys + 5;
+        until("a few keys", async || seen.rekey([&alice, &bob], 256).await && seen.keys == goal).await;
+        if is_saved {
+            let (book, last_key) = (net.layout().node("west").data().join("history.db"), SystemTime::now());
+            let sampled_at = || Some(Book::reader(&book).ok()?.last_sheet("west").ok()??.1.clocks?.now);
+            let due = (last_key + Duration::from_secs(1)).duration_since(SystemTime::UNIX_EPOCH).unwrap();
+            until("a later sample", async || sampled_at() > Some(due.as_millis() as u64)).await;
+        }
+        net.cluster.kill(west).unwrap();
+        net.cluster.restart(west).unwrap();
+        net.cluster.wait_ready(PATIENCE).await.unwrap();
+        let report: Value = serde_json::from_str(&net.run("report --json").stdout).unwrap();
+        let pair = rows(&report, "pairs", json!({ "master": "alice" }))[0];
+        let [keys, in_doubt] = ["keys", "in_doubt"].map(|count| pair[count].as_u64().unwrap());
+        assert!(keys + in_doubt >= seen.keys, "it counts {keys} of {}, with {in_doubt} in doubt", seen.keys);
+        doubts.push(in_doubt);
+    }
+    assert_eq!(doubts[2], doubts[1], "keys that were saved are in doubt");
+}
+
 #[tokio::test]
 async fn a_report_has_the_clients_own_counts_after_a_takeover_a_lost_disk_and_a_restart_of_every_node() {
     let mut net =

@@ -155,13 +155,14 @@ impl Book {
         Ok(self.db.query_row(find, params![of.hour, of.run], page).optional()?)
     }
 
-    /// Those of the machine's last sample. Ask before a run puts anything, when only a few of its partner's sheets are later.
-    pub fn last_clocks(&self, machine: &str) -> Result<Option<Clocks>> {
-        let mut query = self.db.prepare("SELECT bytes FROM sheets ORDER BY change DESC")?;
+    /// The last that the machine has saved. Ask before a run puts anything, when only a few of its partner's sheets are later.
+    pub fn last_sheet(&self, machine: &str) -> Result<Option<(Head, Sheet)>> {
+        let mut query =
+            self.db.prepare("SELECT hour, run, version, bytes FROM sheets ORDER BY change DESC")?;
         let mut rows = query.query([])?;
         while let Some(row) = rows.next()? {
-            if let Some(own) = unpack(row.get_ref(0)?.as_blob()?).filter(|it| it.machine == machine) {
-                return Ok(own.clocks);
+            if let Some(own) = unpack(row.get_ref(3)?.as_blob()?).filter(|it| it.machine == machine) {
+                return Ok(Some((head(row)?, own)));
             }
         }
         Ok(None)

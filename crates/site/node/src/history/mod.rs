@@ -4,6 +4,7 @@ mod alarm_log;
 mod conditions;
 mod copying;
 mod notes;
+mod unsaved;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
@@ -12,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keybraid_config::admin_api::StatusReport;
 use keybraid_history::{Answer, Book, Clocks, Millis, Name, SAMPLE_EVERY, Span, Tally};
-use keybraid_store::free_bytes;
+use keybraid_store::{AuditReader, free_bytes};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -37,6 +38,7 @@ pub struct History {
     notes: Notes,
     config: Current,
     data: PathBuf,
+    audit: AuditReader,
     /// Work on it grows with the number of pairs, so the runtime's threads do none.
     tally: Arc<Mutex<Tally>>,
     /// `None` until it has been opened.
@@ -46,10 +48,10 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(notes: Notes, config: Current, data: &Path) -> Self {
+    pub fn new(notes: Notes, config: Current, data: &Path, audit: AuditReader) -> Self {
         let tally = Tally::new(config.borrow().settings.name.as_str().into(), rand::random(), clocks());
         let (tally, (book, is_due, saves)) = (Arc::new(Mutex::new(tally)), Default::default());
-        Self { notes, config, data: data.into(), tally, book, is_due, saves }
+        Self { notes, config, data: data.into(), audit, tally, book, is_due, saves }
     }
 
     /// It waits for no disk, so a slow one does not count as time down.
@@ -157,8 +159,13 @@ impl History {
             match &mut *this.book.lock().expect("no holder panics") {
                 Some(book) => work(book),
                 closed => {
-                    let (book, name) = (Book::open(&path)?, this.config.borrow().settings.name.clone());
-                    book.last_clocks(&name)?.inspect(|last| this.tally().follow(last));
+                    let (mut book, name) = (Book::open(&path)?, this.config.borrow().settings.name.clone());
+                    if let Some((head, last)) = book.last_sheet(&name)? {
+                        last.clocks.iter().for_each(|last| this.tally().follow(last));
+                        if let Err(cause) = this.doubt_unsaved(&mut book, head, last) {
+                            tracing::warn!("cannot tell what the last run left uncounted: {cause:#}");
+                        }
+                    }
                     work(closed.insert(book))
                 }
             }

@@ -127,6 +127,28 @@ impl AuditReader {
         Ok((keys, next))
     }
 
+    /// Those of the trail's latest entries about keys that are from this time on, and that a start after a crash follows.
+    pub fn keys_before_crash(&self, since_ms: u64) -> Result<Vec<AuditEntry>, StoreError> {
+        let (mut keys, mut before_crash) = (Vec::new(), 0);
+        let mut next = Some(self.end().saturating_sub(SCAN_ENTRIES));
+        while let Some(from) = next {
+            let query = AuditQuery { since_ms: Some(since_ms), from, ..AuditQuery::default() };
+            next = self.scan(&query, |found| {
+                let Found::Block(block, _) = found else { return 0 };
+                for entry in block.entries {
+                    match entry {
+                        Entry::Key(key) if key.unix_ms >= since_ms => keys.push(key),
+                        Entry::Restarted { .. } => before_crash = keys.len(),
+                        _ => {}
+                    }
+                }
+                0
+            })?;
+        }
+        keys.truncate(before_crash);
+        Ok(keys)
+    }
+
     /// Every entry that is added from now on has at least this number.
     pub fn end(&self) -> u64 {
         self.0.back.lock().database.trail().head.end
