@@ -1,13 +1,16 @@
-# L3801: an heir can start without a key between two applications of its own site
+# L3801: the search fails an heir that starts without a key between two applications of its own site
 
-**Known issue.** The key is on the failed machine's disk, and with its keepers and its recorder. No loss has been shown.
+No key was lost. The judge was older than [the heir](S2417.md).
 
-**Found by** the fault search, on seed 13194233733766, one of 500 in which views change. It passes before [the heir](S2417.md) was built.
+**Found by** the fault search, on seed 13194233733766, one of 500 in which views change.
 
-**How it shows.** The standby is paused for a second, and then deaf. The active machine issues such a key meanwhile, and is killed. The heir takes over, and the search finds a waiting key on the other disk alone.
+**How it showed.** The standby is paused for a second, and then deaf. The active machine issues such a key meanwhile, and is killed. The heir takes over, and the search finds a waiting key on the other disk alone.
 
-**Cause.** An heir may lack the last commits, by design, and should then get the key back as an old disk does. The check is from before heirs, and ends the run there, so it was not seen whether the slave gets the key. A tester lost no such key in 54 takeovers by an heir, on real processes.
+**Cause.** Such a key needs no bind, so an heir may lack it by design. It has the deed from its recorder, and the keepers send back the pads. In the seed's trace the heir starts at 6.265 s and stores the unwrapped keys at 6.288 s, with its partner still dead. The check ended the run at the start.
 
-**To do.** Let the run go on where an heir has taken over, and require that the slave collects the key.
+**Fix.** The judge now lets a machine start without a waiting key only if the last view named it as heir, and both applications are at its node. The key must then be on that machine's own disk within half a second, which is before its partner returns. The slave must still collect it. Every other start is judged as before.
+The seeds with stalls under load used to skip this check if they had such a pair, and no longer do.
 
-**Test.** `a_seed_of_l3801_starts_an_heir_without_a_key` in `crates/lab/sim/tests/search.rs`.
+**Cost.** None. The product is unchanged.
+
+**Tests.** `the_seed_of_l3801_passes` in `crates/lab/sim/tests/search.rs`. The planted bugs `JoinBehind`, `ClaimWithAnyDisk` and `ActWithoutHeir` are still caught.

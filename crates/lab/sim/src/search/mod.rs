@@ -10,6 +10,7 @@ mod coverage;
 mod disks;
 mod draw;
 mod feeds;
+mod left_behind;
 mod lines;
 mod losses;
 mod masks;

@@ -1,16 +1,14 @@
 //! The seeds from [`ROLE_SEEDS`] on, which aim at who holds a node. Each redraws the faults of an ordinary seed.
 
-use keybraid_core::{KeyId, Limits, MILLISECOND, Micros, NodeId, SECOND, Side};
+use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND, Side};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::clients::Clients;
 use super::draw::{Trial, pick};
 use super::feeds::{self, DRILL};
 use super::mishaps::Planned;
-use super::order::Order;
-use super::{disks, standbys};
-use crate::world::{Crash, Cut, DiskFate, Fault, Which, World};
+use super::standbys;
+use crate::world::{Crash, Cut, DiskFate, Fault, Which};
 
 pub const ROLE_SEEDS: u64 = 1 << 40;
 
@@ -182,17 +180,5 @@ impl Story {
 
     pub fn plan(&mut self, at: Micros, lasts: Micros, fault: Fault) {
         self.trial.faults.push(Planned { at, lasts, fault });
-    }
-}
-
-impl Clients {
-    /// A key that waits for its slave, and is on the disk of only the machine that has not just started `node`.
-    pub fn left_behind(&self, world: &World, node: NodeId) -> Option<KeyId> {
-        let is_waiting = |order: &&Order| !order.closed && order.unread.is_none();
-        self.orders.iter().filter(is_waiting).find_map(|order| {
-            let ends = order.ends.filter(|ends| [ends.0, ends.1].contains(&node))?;
-            let has = |which, id| disks::holds(world, world.resolve(node, which), ends, id);
-            order.ids.iter().copied().find(|id| has(Which::Standby, *id) && !has(Which::Active, *id))
-        })
     }
 }

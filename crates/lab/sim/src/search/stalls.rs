@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND, Tuning};
 use rand::Rng;
 
-use super::draw::{Habits, MIXED_SEEDS, Trial, pick};
+use super::draw::{MIXED_SEEDS, Trial, pick};
 use super::feeds::{self, DRILL};
 use super::roles::{SETTLES_WITHIN, Story};
 use super::standbys;
@@ -61,8 +61,6 @@ impl Story {
         self.begin_afresh();
         let sites = [self.site, self.trial.pairs[0].request.slave_node];
         self.trial.scenario.network.nodes[sites[1].index()].standby = true;
-        // An heir's disk may lack a key within its node, which it gets back from its recorder.
-        let is_local = |it: &Habits| it.node == it.request.slave_node;
         let ends = if self.rng.random() { [sites[0]; 2] } else { sites };
         for (index, ends) in [ends, sites].into_iter().enumerate() {
             let mut pair = feeds::light_pair(self.trial.pairs.len(), &ends, &mut self.rng);
@@ -70,7 +68,7 @@ impl Story {
             (pair.sends_idempotency_key, pair.flakiness) = (self.rng.random(), 0.1 * index as f64);
             self.trial.pairs.push(pair);
         }
-        self.trial.must_keep_keys = !self.trial.pairs.iter().any(is_local);
+        self.trial.must_keep_keys = true;
         for round in 0..3 {
             let (at, lasts) = (6 * SECOND + round * 4 * SECOND, self.stall_time());
             let fails_at = at + self.rng.random_range(0..lasts + 20 * MILLISECOND);

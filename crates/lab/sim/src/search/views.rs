@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use keybraid_core::view::register::{Request, Verb, View};
 use keybraid_core::wire::{Incarnation, MachineMessage, Packet, ViewMessage};
-use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND, Side};
+use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, SECOND, Side};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -24,6 +24,8 @@ pub(super) struct Successions {
     /// What each proposal would succeed.
     proposed: BTreeMap<(NodeId, Name), Name>,
     chosen: BTreeMap<(NodeId, Name), Vec<Name>>,
+    /// Whether each machine was a view's heir when it last proposed to take over.
+    was_heir: BTreeMap<MachineId, bool>,
 }
 
 impl Successions {
@@ -36,6 +38,9 @@ impl Successions {
             && after.active.is_some()
         {
             self.proposed.insert((node, name(next)), name(after));
+            if let Some(successor) = next.active.filter(|it| Some(*it) != after.active) {
+                self.was_heir.insert(successor.machine, after.heir == Some(successor));
+            }
         }
         let last = *self.proposed.get(&(node, name(after)))?;
         let (successors, (view, lineage)) = (self.chosen.entry((node, last)).or_default(), name(after));
@@ -45,6 +50,11 @@ impl Successions {
         successors.extend(is_news.then_some((view, lineage)));
         (is_news && successors.iter().any(is_rival))
             .then(|| format!("view {} of node {} has two successors", last.0.number, node.0))
+    }
+
+    /// Call once at each start of its node.
+    pub fn starts_as_heir(&mut self, machine: MachineId) -> bool {
+        self.was_heir.remove(&machine) == Some(true)
     }
 }
 
