@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use keybraid_config::admin_api::{HAND_OVER_PATH, STAND_ALONE_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
-use keybraid_core::{HAND_OVER_WITHIN, MachineId, NodeId, Role, Side, Voters};
+use keybraid_core::{HAND_OVER_WITHIN, MachineId, NodeId, NodeStatus, Role, Side, Voters};
 use keybraid_etsi::{ApiError, Request};
 use keybraid_model::Exposure;
 use tokio::time::{Instant, sleep};
@@ -36,31 +36,30 @@ impl Operator {
         self.wait_for(to, "in step", |report| report.status.machine.role == Role::Standby).await?;
         self.wait_until_connected(to).await?;
         self.begin(to.partner(), HAND_OVER_PATH).await?;
-        ensure!(
-            self.finish_hand_over(to).await.context(Begun)?,
-            "{} serves on, since it gives way only if most of its witnesses answer",
-            self.describe(to.partner())
-        );
-        Ok(())
+        match self.finish_hand_over(to).await.context(Begun)? {
+            Some(reason) => bail!("{} serves on, since {reason}", self.describe(to.partner())),
+            None => Ok(()),
+        }
     }
 
     /// The active machine ignores the order until it, too, knows that they are in step. And it takes the
     /// role back if the other stalls just then. So the order is repeated until it has had its effect.
-    /// Returns false if it has had none, and can have none any more.
-    async fn finish_hand_over(&self, to: MachineId) -> Result<bool> {
+    /// Returns the reason if it has had none, and can have none any more.
+    async fn finish_hand_over(&self, to: MachineId) -> Result<Option<&'static str>> {
         let (from, deadline, mut has_given_way) = (to.partner(), Instant::now() + HANDING_OVER, false);
         loop {
             let is_last = Instant::now() >= deadline;
             sleep(if is_last { Duration::from_micros(HAND_OVER_WITHIN) } else { 10 * POLL_INTERVAL }).await;
             let has_arrived = is_serving(&self.machine_status(to).await?);
-            let role = self.machine_status(from).await?.status.machine.role;
+            let status = self.machine_status(from).await?.status;
+            let (role, reason) = (status.machine.role, reason_to_serve_on(&status));
             has_given_way |= role != Role::Active;
             let (late, state) = match (role, has_arrived) {
-                (Role::Standby, true) => return Ok(true),
-                (Role::Active, false) if is_last && !has_given_way => return Ok(false),
-                (Role::Active, _) => (from, "given way, for which most of its witnesses must answer,"),
-                (_, false) => (to, "become active"),
-                (_, true) => (from, "got in step"),
+                (Role::Standby, true) => return Ok(None),
+                (Role::Active, false) if is_last && !has_given_way => return Ok(Some(reason)),
+                (Role::Active, _) => (from, format!("given way, since {reason},")),
+                (_, false) => (to, "become active".into()),
+                (_, true) => (from, "got in step".into()),
             };
             ensure!(!is_last, "{} has not {state} in {HANDING_OVER:?}", self.describe(late));
             if role == Role::Active {
@@ -233,4 +232,34 @@ type Test = fn(&StatusReport) -> bool;
 
 fn is_serving(report: &StatusReport) -> bool {
     report.status.machine.role == Role::Active && report.status.ready
+}
+
+/// Why an active machine ignores an order to hand over to a partner that follows it.
+fn reason_to_serve_on(status: &NodeStatus) -> &'static str {
+    let voters = status.voters.as_ref().map_or(&[][..], |it| &it.in_force);
+    let silent = voters.iter().filter(|it| status.silent_witnesses.contains(it)).count();
+    if status.machine.is_alone && 2 * silent < voters.len() {
+        "it leaves its partner out while that takes over 60 ms to answer, or has a much slower disk"
+    } else {
+        "it gives way only if most of its witnesses answer"
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// W4020.
+    #[test]
+    fn a_refused_hand_over_blames_the_witnesses_only_if_they_are_the_cause() {
+        let blames_witnesses = |is_alone, silent| {
+            let voters = Some(Voters { in_force: Vec::from_iter((1..=3).map(NodeId)), is_changing: false });
+            let mut status = NodeStatus { voters, ..NodeStatus::default() };
+            (status.machine.is_alone, status.silent_witnesses) =
+                (is_alone, (1..=silent).map(NodeId).collect());
+            reason_to_serve_on(&status).contains("witnesses")
+        };
+        assert!(!blames_witnesses(true, 0) && !blames_witnesses(true, 1));
+        assert!(blames_witnesses(true, 2) && blames_witnesses(false, 2));
+    }
 }
