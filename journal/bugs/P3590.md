@@ -1,11 +1,13 @@
 # P3590: on slow disks, a rekey can be missed just after both of its sites hand over
 
-**Known issue.** With syncs of 60 ms, a rekey can be missed half a second after both of its sites have handed over at once.
-
 **Found by** the fault search, on seed 10995207678485, one of 750 with slow disks.
 
 **Promise.** The 200 ms, through a hand-over.
 
-**Cause.** Not traced. The seed passes on 0.5.0 and `749389c6`, and fails from `93bc404b`. In between came [fewer round trips](../decisions/round-trips.md) and [earmarked keys](../decisions/earmarked-keys.md), which can cost a first burst one more commit. Any change of timing also redraws a seed, so it may be older.
+**Cause.** The slave's site hands over, so its links reopen. Their leaders report the reserve as the level, but the first grant from that takes three syncs. A booking that comes meanwhile is declined with a level of 0. The source believed that until the leader's next report, and the leader saw nothing new to report. So calls got `shortage` for 1.3 s after the links had key again.
 
-**Test.** `a_seed_of_p3590_still_misses_a_rekey_after_hand_overs` in `crates/lab/sim/tests/search.rs`.
+**Fix.** A level of 0 from a link that has reopened in the last 0.6 s, and was reported to hold key, is believed for 100 ms.
+
+**Cost.** A link that really is empty just after it reopens gets a few more bookings to decline.
+
+**Tests.** `a_link_that_declines_just_after_it_has_reopened_is_soon_tried_again` in `crates/site/core/src/policy/router/tests.rs`, and `the_seed_of_p3590_passes` in `crates/lab/sim/tests/search.rs`. The seed fails without the fix.

@@ -28,6 +28,8 @@ const SIGHTING_LASTS: Micros = 5 * SECOND;
 const SEEN_DOWN_FOR: Micros = 5 * MILLISECOND;
 /// A change of role at one end closes a link, and it is back with its key within this long.
 const REOPENS_WITHIN: Micros = 100 * MILLISECOND;
+/// On slow disks, its first grant from the reserve can take this much longer.
+const FIRST_GRANT_WITHIN: Micros = SECOND / 2;
 /// Beyond this many links, news is often old and a booking slow to correct it. Other stocks must not take it for fresh meanwhile.
 const NEAR_HOPS: usize = 8;
 /// No link counts as more than this many typical ones, or a stock that takes a sliver of it would seem huge.
@@ -161,10 +163,14 @@ impl Levels {
         let is_unheard = self.heard(link).is_none();
         let known = self.known(link);
         known.setback = is_unheard.then(|| Setback::after(known.setback, now));
+        // Its leader has reported the reserve, so no report will say when that has come within reach.
+        let awaits_grant =
+            level == 0 && known.gossip.level > 0 && now < known.reopening_until + FIRST_GRANT_WITHIN;
+        let believed_for = if awaits_grant { REOPENS_WITHIN } else { SIGHTING_LASTS };
         let until = |usually| known.setback.map_or(now + usually, Setback::believed_until);
         match is_down {
             true => known.seen_down_until = until(SEEN_DOWN_FOR),
-            false => known.sighting = Some(Sighting { level, until: until(SIGHTING_LASTS), as_of: now }),
+            false => known.sighting = Some(Sighting { level, until: until(believed_for), as_of: now }),
         }
         // An unheard link that is empty may have just come up.
         if known.setback.map_or(is_down, |it| (is_down || level == 0) && it.has_lasted() < REOPENS_WITHIN) {

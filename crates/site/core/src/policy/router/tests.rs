@@ -195,6 +195,21 @@ fn the_last_word_of_a_split_citys_other_part_counts_only_once_they_meet_again() 
     assert_eq!(source.route(18, &[]).err(), Some(Refusal::PeerUnreachable));
 }
 
+/// P3590.
+#[test]
+fn a_link_that_declines_just_after_it_has_reopened_is_soon_tried_again() {
+    let (mut source, link) = (Source::new(), ends(12, 13));
+    let place = source.levels.topology.link_index(link.leader, link.follower).unwrap();
+    let [soon, later] = [(2, 100 * MILLISECOND), (4, 2 * SECOND)].map(|(epoch, after)| {
+        source.report(link, epoch, None);
+        source.report(link, epoch + 1, Some(240_000));
+        source.env.now += after;
+        source.levels.sight_decline(&[link.leader, link.follower], &[0], false, source.env.now);
+        [0, 200 * MILLISECOND].map(|it| source.levels.quote(place, source.env.now + it).unwrap().level)
+    });
+    assert_eq!([soon, later], [[0, 240_000], [0, 0]]);
+}
+
 #[test]
 fn a_far_link_that_declines_is_gone_around_whatever_level_it_shows() {
     let mut source = Source::new();
