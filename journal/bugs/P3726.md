@@ -1,7 +1,5 @@
 # P3726: an heir issues keys for 3 s for a far node that has long been down
 
-**Known issue.** It takes a change of role at the master's node while the slave's is down. The keys are not lost, but cannot be collected until that node is back.
-
 **Found by** a model checking a record of clients, on bc15efe4. Release 0.5.0 has it too.
 
 **Promise broken.** KEY26: no key is issued more than 3 s after the slave's node has failed. [P2447](P2447.md) is only about those first 3 s.
@@ -12,8 +10,11 @@
 
 **How often.** 20 of 20. It also showed with SIGTERM for the kill, and with `east` killed. With both of those it showed in 1 of 4. **Controls:** it holds if the roles stay, or if `east` is near.
 
-**Cause,** by reading. The heir inherits the pledged keys, and counts `TRUST_SILENCE` (`stock/source/mod.rs`) from its own start. The active machine knew that `east` was silent, but left its pledge standing.
+**Cause.** The heir inherits the pledged keys, and counted the 3 s from its own start. Only the active machine knew how long `east` had been silent.
 
-**A fix to try.** Withdraw the pledge when the destination is overdue. That still leaves up to 6 s, for a takeover within the first 3 s.
+**Fix.** The active machine lists for its standby each far destination that has been silent for 0.4 s, with the time at which its trust ends (`core/src/silences.rs`). An heir that has yet to hear a destination keeps to that time. It takes any other to have been heard half a second before its partner last spoke.
+Withdrawing the pledge would have left up to 6 s, and cost the heir its ready keys.
 
-**Test.** `bugs/cases/p3726_heir_issues_keys_for_a_dead_node.py`.
+**Cost.** One more kind of order between a site's machines, on a beat and at most every 100 ms. Release 0.5.0 skips it, and as an heir still counts from its start. An heir has up to 2.5 s to hear a busy destination, and about a second for an idle one, where it had 3 s. Its calls for that node then wait for the session.
+
+**Test.** `a_change_of_machines_does_not_renew_the_trust_in_a_silent_destination` in `crates/lab/sim/tests/scripted/distance/inherited.rs` was seen to fail without the fix.

@@ -1,7 +1,5 @@
 # S3703: on a line of 10 Mbit/s, a standby that has restarted begins its copy again and again
 
-**Known issue.** The site serves, but has no cover. Give its two machines a faster line to each other.
-
 **Found by** a model testing the system's limits, on 1be23e1e. Release 0.5.0 has it too.
 
 **Promise.** SVC33 and DSK28, on the line that `docs/production.md` asks for. No page asks for more between a site's machines. `/syncedz` waits for the same copy, so an upgrade cannot go on.
@@ -16,8 +14,11 @@ It showed in every run that had the kernel's limit and these reserves, one of th
 
 **Control.** At 100 Mbit/s it holds. At 20 Mbit/s, the copy took 3 to 4 s in two runs. At 10 Mbit/s with young links of 40 kbit/s and no backlog, it took under a second.
 
-**Cause** (read; times from the log). A follower gives up 300 ms after a beat is overdue (`OUTSIDERS_PATIENCE`, in `core/src/machine/roles/following.rs`), and the log shows it doing so 340 to 500 ms into each copy. Only a whole `Lead` counts as a sign of life. A part is `COPY_PART_BYTES`, 128 kB, plus its last record (`replication/standby.rs`). That takes over 100 ms on this line, and overflows its queue, so one repeat by TCP can use up the rest. Which of these uses the time was not traced. Each new session starts from the first record.
+**Cause.** Each end gave up on the other 300 ms after a message was due, and only a whole part counts as one. A part is 128 kB and its last record, and a piece of reserve can be 256 kB. That takes 300 ms on this line, and overflows its queue, so that TCP must repeat packets. Each new session starts from the first record.
 
-**A fix to try.** Size parts by the time that the last one took, starting small. Count bytes that arrive as life, and be more patient during a copy, since that machine could not take over anyway.
+**Fix.** While a copy is under way and no view names the standby, both ends wait 5 s. Such a standby could not take over anyway. An offer from a new run of it ends the silent session at once.
 
-**Test.** `a_copy_would_end_although_each_part_is_slow_to_come`, in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, is expected to fail. The simulated line has no queue to overflow, so it runs at 2 Mbit/s to make a part as late. No fix has been tried.
+**Cost.** If the active machine dies in silence during a copy, its partner says `catching-up` for 5 s, and ignores a `take-over` meanwhile. Its calls are refused as promptly as before.
+
+**Test.** `a_copy_ends_although_each_part_is_slow_to_come`, in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, was seen to fail without the fix. The simulated line has no queue to overflow, so it runs at 2 Mbit/s.
+No build could have passed that test's first form: its reserves grew by 6 Mbit/s, and what they already held takes the line 36 s, where it allowed 30. It now stops the devices, and allows 60 s.

@@ -58,11 +58,6 @@ impl Liveness {
         now < self.heard + patience && self.broke.is_none() && !self.is_suspect(now)
     }
 
-    /// For a far peer, whose standby could not be heard from before a call's time was up. A broken connection is no doubt.
-    pub fn was_lately_heard(&self, now: Micros, patience: Micros) -> bool {
-        now < self.heard + patience && !self.is_suspect(now)
-    }
-
     /// The peer has been asked for an answer, and has `within` on top of the round trip. Returns when it is due, which an
     /// earlier question may have set.
     pub fn expect_answer(&mut self, now: Micros, within: Micros) -> Micros {

@@ -10,6 +10,7 @@ use super::api::MachineId;
 use crate::earmarks::Earmarking;
 use crate::journal::decode;
 use crate::quorum::list_hash;
+use crate::silences::Silences;
 use crate::succession::Place;
 use crate::view::register::View;
 use crate::wire::{Busy, Incarnation, Position, RecoveryMessage, RunId, Seat, StockId, ViewMessage};
@@ -123,6 +124,8 @@ pub(crate) enum Order<Name = RecordKey, Value = Secret, Entry = AuditEntry> {
     Earmark(Earmarking),
     /// Send this packet to the recorder, and pass its answers back. It may have deeds of the commits before it. Protocol 7.
     ToRecorder(MachineId, ByteBuf),
+    /// Replaces the last list. A standby that cannot read it counts each silence from its own start.
+    Silences(Silences),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -54,6 +54,29 @@ fn lasts_its_lifetime(net: &mut Net, pair: &Pair, keys: &Served) {
     net.collect(pair, keys).expect("the key has its whole lifetime");
 }
 
+/// P3726.
+#[test]
+fn a_change_of_machines_does_not_renew_the_trust_in_a_silent_destination() {
+    let kill = |net: &mut Net| _ = net.begin(Fault::Kill(WEST, Crash::default()).at(Which::Active));
+    for change in [kill, |net: &mut Net| net.world().hand_over(WEST)] {
+        for silent_ms in [0, 300, 1000, 2500, 8000] {
+            let (mut net, pair) = cities(130);
+            net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+            net.rekey_for(3 * SECOND, &pair);
+            net.begin(Fault::Pause(EAST));
+            let paused_at = net.now();
+            net.wait(silent_ms * MILLISECOND);
+            change(&mut net);
+            if silent_ms <= 1000 {
+                net.ask(&pair).expect("the heir has its ready keys");
+            }
+            // Its last word may have been on its way.
+            net.wait((paused_at + 3070 * MILLISECOND).saturating_sub(net.now()));
+            assert!(ask_within(&mut net, &pair, 4 * SECOND).is_none(), "after {silent_ms} ms of silence");
+        }
+    }
+}
+
 /// L2850.
 #[test]
 fn a_key_has_its_whole_lifetime_after_a_change_of_machines_during_a_cut() {
