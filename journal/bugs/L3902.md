@@ -1,6 +1,6 @@
-# L3902: retiring a dead site leaves its waiting keys on one disk, with no alarm
+# L3902: retiring a dead site left its waiting keys on one disk with no alarm
 
-**Known issue.** No fix has landed. It is what is left of [L605](L605.md). Release 0.5.0 has it too.
+It was what was left of [L605](L605.md). Release 0.5.0 has it too.
 
 **Found by** a model testing moves and recoveries with keys waiting.
 
@@ -12,8 +12,10 @@
 
 **Control.** If `e` comes back with an empty disk instead, Bob gets the key. So he does if `a` keeps its disk.
 
-**Cause,** as L605 gives it, and not traced again. No key moves until its slave names it, and `one-copy` leaves retired peers out. L605's fix refuses only the retirement of a node that answers.
+**Cause.** No key moves until its slave names it, and `one-copy` left retired peers out. L605's fix refuses only the retirement of a node that answers.
 
-**A fix to try.** Raise `one-copy` while an issued key's other end is retired. Then send it to the slave's new home, or wrap it.
+**Fix.** A node raises `one-copy` about itself while it has a waiting key whose other end has retired. The key still has one copy, which is [L4043](L4043.md).
 
-**Test.** `bugs/cases/l3902_retired_dead_site_leaves_one_copy.py`.
+**Cost.** After such a retirement `status` shows an alarm until those keys are collected or expire.
+
+**Test.** `an_alarm_is_raised_while_a_key_waits_whose_other_end_has_retired`, in `crates/lab/sim/tests/scripted/restoring.rs`, for either end. It was not run without the fix, but the script that first showed this saw no alarm in the same steps.

@@ -154,7 +154,8 @@ fn advice(kind: AlarmKind) -> &'static str {
         }
         AlarmKind::OneCopy => {
             "One of the two lost its disk, and is being sent its keys again. Until this clears, keep the other's \
-             disk. If it lasts, mend the links between them. If both are one node, its own keys wait for link key."
+             disk. If it lasts, mend the links between them. If both are one node, its own keys wait for link key, \
+             or it has keys whose other node is retired: keep its disk until they are collected or expire."
         }
         AlarmKind::NoWitnesses => {
             "Too few witnesses answer, so reserves go unused. Bring them back. If they are gone for good, \

@@ -1,12 +1,13 @@
 //! Keys that one node has lost are sent again by the other, whatever gets in the way.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::*;
-use keybraid_core::{MILLISECOND, Priority, Refusal, SECOND};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject, MILLISECOND, NodeId, Priority, Refusal, SECOND, Served};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate, Fault};
 
 use crate::lies::*;
-use crate::moves::relocate;
+use crate::moves::{relocate, retire};
 use crate::net::*;
 
 /// As when so many new secrets arrive at once that the one it was sent under is dropped.
@@ -169,7 +170,7 @@ fn a_thin_link_would_serve_live_calls_while_it_carries_the_second_copies_of_seve
     net.restart(&[A], DiskFate::Empty);
     net.wait(30 * SECOND);
     let refused = refusal(&net.ask(&batches[1]));
-    keybraid_bugs::open_bug("S3642", "Some(Shortage)", || assert_eq!(refused, None));
+    open_bug("S3642", "Some(Shortage)", || assert_eq!(refused, None));
 }
 
 /// A critical pair within a site with a standby has left 100 kB of keys, which cost no link key. Its slave moves, and asks for
@@ -211,7 +212,7 @@ fn a_thin_link_would_serve_lower_classes_while_keys_follow_a_slave() {
     };
     assert_eq!(refusal_after(false), None);
     let refused = refusal_after(true);
-    keybraid_bugs::open_bug("S60", "Some(Shortage)", || assert_eq!(refused, None));
+    open_bug("S60", "Some(Shortage)", || assert_eq!(refused, None));
 }
 
 /// The link key that each byte of 500 lost shielded keys costs on each link, if those are dry and make so much.
@@ -281,5 +282,39 @@ fn a_key_would_outlive_the_disks_of_both_of_its_nodes_in_turn() {
     };
     assert_eq!(denial(10 * SECOND), None);
     let denial = denial(0);
-    keybraid_bugs::open_bug("L2444", "Some(NotFound)", || assert_eq!(denial, None));
+    open_bug("L2444", "Some(NotFound)", || assert_eq!(denial, None));
+}
+
+/// A site that has died is retired while a key waits, and the slave's calls go to `home`.
+fn with_a_dead_end_retired(dead: NodeId, home: NodeId) -> (Net, Pair, Served) {
+    let (mut net, mut mover) = (Net::warm(), Mover::default());
+    let keys = net.ask(&Pair::a_to_b()).unwrap();
+    net.wait(3 * SECOND);
+    net.kill(dead, DiskFate::Empty);
+    if home != B {
+        relocate(&mut net, &mut mover, "slave-0", B, home);
+    }
+    retire(&mut net, dead);
+    net.wait(20 * SECOND);
+    (net, Pair::new(0, A, home), keys)
+}
+
+/// L3902.
+#[test]
+fn an_alarm_is_raised_while_a_key_waits_whose_other_end_has_retired() {
+    for (dead, left, home) in [(B, A, R1), (A, B, B)] {
+        let (mut net, pair, keys) = with_a_dead_end_retired(dead, home);
+        let alarm = Alarm { kind: AlarmKind::OneCopy, about: AlarmSubject::Node(left) };
+        assert!(net.status(left).alarms.contains(&alarm));
+        net.collect_within(5 * SECOND, &pair, &keys);
+        net.within(5 * SECOND, |net| !net.status(left).alarms.contains(&alarm));
+    }
+}
+
+#[test]
+fn such_a_key_would_be_sent_to_a_second_disk() {
+    let (net, _, keys) = with_a_dead_end_retired(B, R1);
+    let disks =
+        [A, R1, R2, R3, R4].iter().filter(|node| net.disk_holds(**node, keys.keys[0].1.expose())).count();
+    open_bug("L4043", "one disk", || assert!(disks > 1, "the key is on one disk"));
 }

@@ -52,6 +52,8 @@ pub(crate) struct Tally {
     /// Of those, how many their source may have issued, and how many a destination knows to be issued.
     pub whole_and_issued: usize,
     pub whole_and_claimed: usize,
+    /// Of those, how many have a known slave who has yet to be handed them.
+    pub whole_and_waiting: usize,
     /// At their source, the most that their deeds take.
     pub deed_bytes: usize,
 }
@@ -79,6 +81,8 @@ impl Tally {
             self.whole = by(self.whole, 1);
             self.whole_and_issued = by(self.whole_and_issued, held.may_be_issued().into());
             self.whole_and_claimed = by(self.whole_and_claimed, is_claimed.into());
+            let is_waiting = held.stored.issued.is_some() && !held.stored.stage.is_handed_over();
+            self.whole_and_waiting = by(self.whole_and_waiting, is_waiting.into());
         }
     }
 }

@@ -55,6 +55,14 @@ impl Ledger {
         keys.next().and(seen)
     }
 
+    /// Whether a key waits here whose other end has retired. It goes nowhere else until its slave names it.
+    pub fn has_keys_of_retired(&self, env: &Env) -> bool {
+        self.accounts.iter().any(|(stock, account)| {
+            stock.peer_of(env.me()).is_some_and(|peer| env.is_retired(peer))
+                && account.tally().whole_and_waiting > 0
+        })
+    }
+
     /// None says whether its stock is in step.
     pub fn holdings(
         &self,
