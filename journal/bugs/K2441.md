@@ -8,7 +8,7 @@
 
 **Fix.** Each copy of a key is stored with its age and lifetime, as of a moment in its node's running time, which adds up across runs. An end that has lost its disk has them back from the other end. [The decision](../decisions/ages-of-keys.md) has the design, and what was not taken.
 
-**Elsewhere.** [K2403](K2403.md) and [K2531](K2531.md) had the same root. An heir no longer inherits a ready key whose stored age leaves it no time ([L2850](L2850.md)). A stopped copy's keys are left: [K3662](K3662.md).
+**Elsewhere.** [K2403](K2403.md) and [K2531](K2531.md) had the same root. An heir no longer inherits a ready key whose stored age leaves it no time ([L2850](L2850.md)). So did [K3662](K3662.md), of a stopped copy's keys.
 
 **Cost.**
 

@@ -12,10 +12,10 @@
 
 The message alone would not do: a key below that ID may have been issued later, or been given longer since. Nothing is stored, and 0.5.0 skips the message, so it needs no `finalise`.
 
-The destination does not wait in two cases. The first is meant, and the second is [K3661](K3661.md).
+The destination does not wait in two cases. The first is meant, and the second is [K4041](K4041.md).
 
 - The source has not answered for a second. A slave must get its keys while the source is down, and then they can be up to ten minutes late, as in every release.
-- In the 4 s after it has started, or has offered any key of that stock to a recovery node or a master's new home. That node may just have given the key to a retry ([L623](L623.md)).
+- For a master that has moved or has a recovery node, in the 4 s after it has started, or has offered any key of that stock to a recovery node or a master's new home. That node may just have given the key to a retry ([L623](L623.md)).
 
 | Option | Why not |
 |---|---|

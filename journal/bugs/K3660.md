@@ -12,4 +12,4 @@
 
 **Cost.** A call for such a key waits a round trip, or is refused for a second if the source has just failed.
 
-**Test.** `a_slaves_node_serves_no_key_past_its_end_that_it_has_yet_to_be_told_of`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. It fails without the fix. [K3661](K3661.md) is left.
+**Test.** `a_slaves_node_serves_no_key_past_its_end_that_it_has_yet_to_be_told_of`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. It fails without the fix. [K4041](K4041.md) is left.

@@ -12,4 +12,4 @@
 
 **Test.** `the_seed_of_k3803_passes` in `crates/lab/sim/tests/search.rs`, which failed without the fix.
 
-Seed 4398046511552 failed the same check for another reason, which is K4040.
+Seed 4398046511552 failed the same check for another reason, which is [K4040](K4040.md).

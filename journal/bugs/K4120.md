@@ -1,6 +1,6 @@
-# K4120: after an old disk, a key within a site takes the longest lifetime of any other pair's
+# K4120: after an old disk, a key within a site took the longest lifetime of any other pair's
 
-**Known issue.** It takes a lowered `key_lifetime_s`, a key for another node that still waits from before that, and an old disk. The key goes only to its own slave. Release 0.5.0 has it too.
+It took a lowered `key_lifetime_s`, a key for another node that still waits from before that, and an old disk. The key goes only to its own slave. Release 0.5.0 has it too.
 
 **Found by** a model checking a record of clients.
 
@@ -10,8 +10,12 @@
 
 In a recorded run, such keys were served after 84 s where the lifetime was 20 s. They had come back from their keepers.
 
-**Cause,** by reading. `Ledger::on_longest_lifetime` (`stock/ledger/terms.rs`) gives the node's own stock each peer's longest lifetime, in case the old disk has missed a rise. That holds until the other end gives the key's age, and a key within a site has no other end.
+**Cause.** `Ledger::on_longest_lifetime` (`stock/ledger/terms.rs`) gave the node's own stock each peer's longest lifetime, in case the old disk has missed a rise. That holds until a keeper gives the key's age, and the restart came before any was told it. The keys that came back from their keepers were probably [K3803](K3803.md).
 
 **Control.** Without Bob's key, Carol gets 400.
 
-**Test.** `bugs/cases/k4120_key_within_a_site_takes_anothers_lifetime.py`.
+**Fix.** A node that keeps no pad counts only if it names a longer lifetime than this disk knew its keys to have. A keeper's word always counts, which leaves [K4042](K4042.md).
+
+**Cost.** An old disk can lose a rise that has come and gone, if every keeper missed it and it was no longer than another node's older keys' lifetime. A key between two sites already needs its one other holder to have heard ([L70](L70.md)).
+
+**Test.** `an_old_disk_gives_a_key_within_a_site_no_lifetime_of_a_far_nodes_keys`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. The same steps fail if the older keys are for keepers, whose word still counts. The script that first showed it holds.

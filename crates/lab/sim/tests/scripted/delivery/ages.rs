@@ -3,6 +3,7 @@
 use keybraid_bugs::open_bug;
 use keybraid_core::wire::AFTER_0_5;
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND, Served};
+use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Which};
 
 use crate::net::*;
@@ -279,17 +280,24 @@ fn before_finalise_a_restart_starts_a_keys_time_again_and_afterwards_none_does()
 }
 
 /// Whether any of some keys is served just after its end. Their source looks for expired ones only once a second.
-fn is_served_late(restarts_slaves_node: bool) -> bool {
+fn is_served_late(by: Micros, restarts_slaves_node: bool, recovery_node: Option<NodeId>) -> bool {
     let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
-    let pair = Pair::a_to_b();
+    let (pair, mut mover) = (Pair::a_to_b(), Mover::default());
+    if recovery_node.is_some() {
+        mover.give_refuge(&pair.request.master, A, recovery_node);
+        mover.tell_all(net.world());
+        net.wait(2 * SECOND);
+    }
     let keys = [(); 4].map(|()| {
         net.wait(250 * MILLISECOND);
         (net.ask(&pair).unwrap(), net.now() + 20 * SECOND)
     });
     net.wait(17 * SECOND);
+    // Its commit stores the running time.
+    net.rekey(&pair);
     net.restart(&Vec::from_iter(restarts_slaves_node.then_some(B)), DiskFate::Kept);
     keys.iter().any(|(keys, end)| {
-        net.wait(end + 20 * MILLISECOND - net.now());
+        net.wait(end + by - net.now());
         net.collect(&pair, keys).is_ok()
     })
 }
@@ -297,13 +305,75 @@ fn is_served_late(restarts_slaves_node: bool) -> bool {
 /// K3660.
 #[test]
 fn a_slaves_node_serves_no_key_past_its_end_that_it_has_yet_to_be_told_of() {
-    assert!(!is_served_late(false));
+    assert!(!is_served_late(20 * MILLISECOND, false, None));
+}
+
+/// K3661. Its own count lacks the tenth of a second for which it was down.
+#[test]
+fn nor_does_one_that_has_just_started() {
+    assert!(!is_served_late(400 * MILLISECOND, true, None));
 }
 
 #[test]
-fn nor_would_one_that_has_just_started() {
-    let is_served = is_served_late(true);
-    open_bug("K3661", "past its end", || assert!(!is_served, "a key was served past its end"));
+fn nor_would_it_in_the_time_that_it_has_not_counted() {
+    let is_served = is_served_late(20 * MILLISECOND, true, None);
+    open_bug("K4041", "past its end", || assert!(!is_served, "a key was served past its end"));
+}
+
+#[test]
+fn nor_if_the_master_has_a_recovery_node() {
+    assert!(!is_served_late(400 * MILLISECOND, false, Some(R4)));
+    let is_served = is_served_late(400 * MILLISECOND, true, Some(R4));
+    open_bug("K4041", "past its end", || assert!(!is_served, "a key was served past its end"));
+}
+
+/// Whether a key within `A` outlives its end on an old disk, beside keys for these nodes that have a longer lifetime.
+fn takes_anothers_lifetime(others: &[NodeId]) -> bool {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 100, ..Limits::default() });
+    (1..)
+        .zip(others)
+        .for_each(|(number, node)| _ = Waiting::for_s(100, &mut net, &Pair::new(number, A, *node)));
+    set_lifetime(&mut net, &EVERY_NODE, 10);
+    net.wait(2 * SECOND);
+    let pair = Pair::new(0, A, A);
+    let Waiting([keys, _], _) = Waiting::for_s(10, &mut net, &pair);
+    net.wait(500 * MILLISECOND);
+    let disk = net.back_up();
+    // So its keepers are never told its age.
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(5 * SECOND);
+    net.restart(&[A], disk);
+    net.wait(15 * SECOND);
+    net.collect(&pair, &keys).is_ok()
+}
+
+/// K4120.
+#[test]
+fn an_old_disk_gives_a_key_within_a_site_no_lifetime_of_a_far_nodes_keys() {
+    assert!(!takes_anothers_lifetime(&[B]));
+}
+
+#[test]
+fn nor_would_it_give_it_that_of_a_keepers() {
+    let is_served = takes_anothers_lifetime(&[R1, R2, R3]);
+    open_bug("K4042", "past its end", || assert!(!is_served, "a key was served past its end"));
+}
+
+/// The keys take the links longer to send again than they have left.
+#[test]
+fn a_key_would_end_on_time_although_its_source_has_yet_to_get_it_back() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 100, ..Limits::default() });
+    let pair = Pair::a_to_b().with(|request| (request.count, request.key_bytes) = (2, 1024));
+    let Waiting([first, _], end) = Waiting::for_s(100, &mut net, &pair);
+    for _ in 0..80 {
+        net.wait(SECOND);
+        net.ask(&pair).unwrap();
+    }
+    net.wait(end - 2 * SECOND - net.now());
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    let is_stored = is_on_a_disk(&net, &first);
+    open_bug("K4040", "outlived", || assert!(!is_stored, "a key has outlived its end"));
 }
 
 /// P3900. The source is down, so it is as silent as one of release 0.5.0.

@@ -257,7 +257,11 @@ impl Ledger {
             age.is_some_and(|age| age.is_issued && (1..=age.micros / SECOND).contains(&age.lifetime_s));
         // Release 0.5.0 would not answer.
         let is_over = is_over && env.config.topology.allows(AFTER_0_5);
-        let must_wait = account.expiring.holds_up(env, untagged, is_over);
+        // Only a master's new home or recovery node is offered a key.
+        let owner = held.and_then(|held| held.stored.issued.as_ref());
+        let may_be_offered = owner.is_none_or(|owner| env.config.moves.home(&owner.master).is_some());
+        let is_spared = may_be_offered && account.expiring.may_have_just_offered(env);
+        let must_wait = !is_spared && account.expiring.holds_up(env, untagged, is_over);
         if account.expiring.has_questions() {
             self.sweeps.due.has_word.insert(stock);
             env.wake_at(env.now + 1);

@@ -67,11 +67,14 @@ impl Expiring {
         self.up_to = up_to;
     }
 
+    /// A key that this run or the last has just offered may be with its master, so its slave must have it too.
+    pub fn may_have_just_offered(&self, env: &Env) -> bool {
+        env.now < self.offered_at.max(env.started_at) + Fates::OFFER_NEEDS
+    }
+
     /// At the destination, for a call that names this key.
     pub fn holds_up(&mut self, env: &Env, untagged: KeyId, is_over: bool) -> bool {
-        // A key that this run or the last has just offered may be with its master, so its slave must have it too.
         if !is_over && untagged > self.up_to
-            || env.now < self.offered_at.max(env.started_at) + Fates::OFFER_NEEDS
             || self.unanswered_since.is_some_and(|since| env.now >= since + PATIENCE)
         {
             return false;

@@ -435,8 +435,13 @@ impl Ledger {
 
     pub fn on_longest_lifetime(&mut self, stock: StockId, lifetime_s: u64) {
         let terms = &mut self.account(stock).terms;
+        let is_news = lifetime_s > terms.longest_s();
         (terms.peers_longest_s, terms.has_heard_peer) = (lifetime_s, true);
-        // The other node may be a keeper.
+        // The keepers speak for the keys within this node. Any other node may only be naming that of its own older keys.
+        let first_pad = self.pads.range((stock, KeyId::default())..).next();
+        if !is_news && !self.pads.is_empty() && first_pad.is_none_or(|(pad, _)| pad.0 != stock) {
+            return;
+        }
         let own = self.accounts.iter_mut().filter(|(id, _)| [id.source, id.destination] == [stock.source; 2]);
         for terms in own.map(|(_, account)| &mut account.terms) {
             terms.peers_longest_s = terms.peers_longest_s.max(lifetime_s);
