@@ -1,6 +1,6 @@
-# L4121: once a recovered site is retired, one keeper's lost disk loses the keys within it and frees their tokens
+# L4121: once a recovered site is retired, one keeper's lost disk freed the token of a key that its slave had
 
-**Known issue.** A waiting key gets 400. A retry gets other keys, even if the slave has just collected the first under a token. Release 0.5.0 has it too.
+A retry got other keys, although the slave had just collected the first under a token. A waiting key gets 400, which is left as [L4043](L4043.md). Release 0.5.0 has it too.
 
 **Found by** a model walking through random commands and faults with keys waiting.
 
@@ -12,6 +12,12 @@
 
 **Control.** Nothing is lost if a relay that is no keeper loses its disk. If `a` is not retired, the retry gets `catching_up`, and then the same keys once `a` is back.
 
-**Cause.** Not traced. It behaves as if the recovery node asked the keepers again for each retry, kept nothing, and took a missing pad for a finished key.
+**Cause.** A keeper whose source has retired can never get a lost pad back, and reports it as gone, as it does a finished one. The recovery node ended the key's deed on that word, which frees its token 3 s later.
 
-**Test.** `bugs/cases/l4121_keeper_loses_a_retired_sites_keys.py`.
+**Fix.** It does not while it holds the key as a guest (`Common::on_gone`). It also raises `one-copy` while it has a wrap from a retired site, as [L3902](L3902.md) does for keys between sites.
+
+**Cost.** The retry gets `catching_up` until the guest is finished. It cannot be given the guest, which lacks the tag key that would check its deed's seal.
+
+**Not taken.** A keeper could stay silent about such a pad for a key's lifetime. But then a key that is truly lost would hold up its token and its slave for over an hour.
+
+**Tests.** `a_keepers_lost_disk_frees_no_token_of_a_key_that_its_slave_can_still_have` and the next, in `crates/lab/sim/tests/scripted/recovery/heirlooms.rs`.

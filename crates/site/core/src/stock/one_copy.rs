@@ -92,7 +92,10 @@ impl Stocks {
         let mut peers = self.owed_nodes(env);
         peers.extend(self.table.iter().filter(|end| self.waits(end)).map(|end| end.shared.channel.peer));
         peers.extend(self.passes.as_ref().filter(|passes| passes.is_exposed).map(|_| env.me()));
-        peers.extend(self.common.ledger.has_keys_of_retired(env).then_some(env.me()));
+        let Common { ledger, estates, .. } = &self.common;
+        peers.extend(
+            (ledger.has_keys_of_retired(env) || estates.has_wraps_of_retired(env)).then_some(env.me()),
+        );
         peers.iter().for_each(|peer| _ = self.one_copy_since.entry(*peer).or_insert(env.now));
         self.one_copy_since.retain(|peer, since| {
             let is_raised = peers.contains(peer) && env.now >= *since + ALARM_AFTER;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keybraid_bugs::open_bug;
-use keybraid_core::{Revocations, Served};
+use keybraid_core::{AlarmKind, Revocations, Served};
 use keybraid_model::{Conditions, Place};
 
 use super::estates::{is_retried, retry_within, with_token};
@@ -307,4 +307,55 @@ fn an_older_deed_opens_no_key_that_was_closed_at_a_site_that_is_not_recovered() 
         }
         net.collect_within(5 * SECOND, &under(7, &pair), &keys);
     }
+}
+
+/// A key within `A` waits under a token as that is lost for good. Returns one of its keepers too.
+fn with_a_retired_sites_key() -> (Net, Served, NodeId) {
+    let (mut net, mut mover) = guarded(false);
+    let first = net.ask(&with_token(2)).unwrap();
+    let mut keepers = net.pads_of(&first).into_iter().map(|(stock, _)| stock.destination);
+    let keeper = keepers.find(|node| *node != HEIR).unwrap();
+    lose_for_good(&mut net, &mut mover, &NAMES);
+    (net, first, keeper)
+}
+
+/// L4121.
+#[test]
+fn a_keepers_lost_disk_frees_no_token_of_a_key_that_its_slave_can_still_have() {
+    let (mut net, first, keeper) = with_a_retired_sites_key();
+    let retry = at(HEIR, HEIR, &with_token(2));
+    net.collect_within(5 * SECOND, &retry, &first);
+    net.restart(&[keeper], DiskFate::Empty);
+    for _ in 0..45 {
+        net.wait(SECOND);
+        is_retried(&mut net, &retry, &first);
+    }
+    // The token is free once its slave has moved on, and the key is finished.
+    for _ in 0..70 {
+        net.wait(SECOND);
+        net.rekey(&at(HEIR, HEIR, &pairs()[2]));
+    }
+    net.within(40 * SECOND, |net| net.ask(&retry).is_ok_and(|next| next.keys != first.keys));
+}
+
+#[test]
+fn an_alarm_is_raised_while_a_key_from_within_a_retired_site_waits() {
+    let (mut net, keys, _) = with_a_retired_sites_key();
+    let is_raised = |net: &mut Net| net.status(HEIR).alarms.iter().any(|it| it.kind == AlarmKind::OneCopy);
+    net.within(5 * SECOND, is_raised);
+    net.collect_within(5 * SECOND, &at(HEIR, HEIR, &pairs()[2]), &keys);
+    net.within(5 * SECOND, |net| !is_raised(net));
+}
+
+#[test]
+fn such_a_key_would_outlive_one_keepers_disk() {
+    let (mut net, keys, keeper) = with_a_retired_sites_key();
+    net.wait(20 * SECOND);
+    net.restart(&[keeper], DiskFate::Empty);
+    let mut reply = Err(Denied::NotFound);
+    net.within(20 * SECOND, |net| {
+        reply = net.collect(&at(HEIR, HEIR, &pairs()[2]), &keys);
+        refusal(&reply).is_none()
+    });
+    open_bug("L4043", "the key was lost", || assert!(reply.is_ok(), "the key was lost"));
 }

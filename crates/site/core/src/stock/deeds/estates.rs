@@ -280,9 +280,22 @@ impl Estates {
         self.get(untagged).is_some_and(|deed| deed.heir().is_some())
     }
 
+    /// The key that is wrapped under this pad, or else that key itself.
+    pub fn key_of(&self, id: KeyId) -> KeyId {
+        self.by_pad.get(&id).copied().unwrap_or(id)
+    }
+
+    /// Whether a key from within a retired node is wrapped for this one. Its wrap and pads are its only copy.
+    pub fn has_wraps_of_retired(&self, env: &Env) -> bool {
+        let is_such =
+            |(stock, deed): &(StockId, Deed)| env.is_retired(stock.source) && is_heirloom(env, deed);
+        self.masks.keys().any(|home| env.is_retired(*home))
+            && self.by_pad.values().any(|id| is_such(&self.deeds[id]))
+    }
+
     /// `from` says that this key or pad is finished. A recorder that has yet to answer may have a wrap under other pads.
     pub fn on_gone(&mut self, env: &mut Env, from: NodeId, id: KeyId) {
-        let untagged = self.by_pad.get(&id).copied().unwrap_or(id);
+        let untagged = self.key_of(id);
         let may_be_outdated =
             |(stock, deed): &(StockId, Deed)| deed.heir().is_some() && self.may_grow(env, stock.source);
         if self.authorities(env, untagged).contains(&(from, id))

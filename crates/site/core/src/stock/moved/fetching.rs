@@ -29,7 +29,12 @@ impl Common {
         if let Some(fetch) = self.salvage.fetches.get_mut(&(from, untagged)) {
             (fetch.outcome, fetch.good_until) = (Salvaged::Gone, env.now + ANSWER_LASTS);
         }
-        self.estates.on_gone(env, from, untagged);
+        // Once the source has retired, a keeper says the same of a pad that it has lost. So a guest keeps its token.
+        let key = self.estates.key_of(untagged);
+        let is_guest = StockId::of_guest(key).is_some_and(|guests| self.ledger.get(guests, key).is_some());
+        if !is_guest || !key.origin().is_some_and(|(source, _)| env.is_retired(source)) {
+            self.estates.on_gone(env, from, untagged);
+        }
     }
 }
 
