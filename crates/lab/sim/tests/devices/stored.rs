@@ -272,3 +272,22 @@ fn a_doubtful_far_device_costs_four_times_the_links_rate_whichever_end_restarts(
         net.within(20 * SECOND, |net| net.link(A, R1).intake_bytes > before);
     }
 }
+
+/// S4101. The near device serves twice the link's rate, so a flush must fill most of the time between two tries.
+#[test]
+fn a_slow_near_device_gains_on_a_backlog_that_the_far_one_may_lack() {
+    let mut net = Net::cold(ONE_LINK, Limits::default());
+    net.wait(5 * SECOND);
+    let habits = net.world().device_habits(0);
+    (habits.large_store_bytes, habits.slow_draw_bytes) = (Some(100 << 20), Some(BYTES_PER_S as u32));
+    (habits.far_end_is_doubtful, habits.far_delay) = (true, 5 * SECOND / 2);
+    net.world().load_devices(0, 20 << 20);
+    let before = drawn(&net);
+    net.wait(200 * SECOND);
+    let tenths = 10 * (drawn(&net) - before) / (200 * BYTES_PER_S);
+    assert!(tenths >= 15, "it drew {tenths} tenths of its rate");
+
+    net.world().device_habits(0).far_end_is_doubtful = false;
+    let before = net.link(A, R1).intake_bytes;
+    net.within(60 * SECOND, |net| net.link(A, R1).intake_bytes > before);
+}

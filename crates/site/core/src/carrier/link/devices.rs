@@ -205,8 +205,7 @@ impl Device {
             bytes_left = bytes_left.saturating_sub(key.bytes.len() as u64);
             stays
         });
-        self.flush =
-            Some(Flush { began: now, guess: bytes_per_s.into(), bytes_left, until: now + FLUSH_TIME });
+        self.begin_flush(now, bytes_per_s.into(), bytes_left);
     }
 
     /// The far end has dropped some of a block, and so perhaps the keys behind it. A smaller store has dropped
@@ -218,12 +217,16 @@ impl Device {
         }
         let overflow =
             self.block_limit().and(self.state.stored_bytes).filter(|near| *near > self.far.store_bytes);
-        let (began, last) = self.flush.take().map_or((now, bytes_per_s.into()), |it| (it.began, it.guess));
+        let last = self.flush.as_ref().map_or(bytes_per_s.into(), |it| it.guess);
         let guess = last.saturating_mul(FLUSH_GROWTH.into());
-        let until = now + FLUSH_TIME.max((now - began) / FLUSH_TIME_PART);
-        self.flush =
-            Some(Flush { began, guess, bytes_left: guess.saturating_add(overflow.unwrap_or(0)), until });
+        self.begin_flush(now, guess, guess.saturating_add(overflow.unwrap_or(0)));
         self.gathered.clear();
+    }
+
+    fn begin_flush(&mut self, now: Micros, guess: u64, bytes_left: u64) {
+        let began = self.flush.as_ref().map_or(now, |it| it.began);
+        let until = now + FLUSH_TIME.max((now - began) / FLUSH_TIME_PART);
+        self.flush = Some(Flush { began, guess, bytes_left, until });
     }
 
     /// How much its next draw should throw away.
