@@ -24,6 +24,11 @@ def though_one_is_revoked_already() -> Faults:
     return revoke("revoke alice\nrevoke app9\n")
 
 
+@bug("A4142", "fixed", seconds=20)
+def though_that_one_is_in_another_unicode_form() -> Faults:
+    return revoke("revoke alice\nrevoke zoe\u0308\n")
+
+
 @bug("A3685", "fixed", seconds=20)
 def but_not_with_a_mistake() -> Faults:
     if not list(revoke("revoke alice\nrevoke nobody\n")):
@@ -33,7 +38,7 @@ def but_not_with_a_mistake() -> Faults:
 def revoke(lines: str, control: bool = False) -> Faults:
     changes = scratch() / "changes.txt"
     changes.write_text(lines)
-    with bundle(ring(a=["alice"], b=["bob"], c=[])) as net, ThreadPoolExecutor() as commands:
+    with bundle(ring(a=["alice"], b=["bob", "zo\u00eb"], c=[])) as net, ThreadPoolExecutor() as commands:
         with (net.dir / "applications.jsonl").open("a") as file:
             file.writelines(json.dumps({"name": f"app{number}", "node": "a"}) + "\n" for number in range(10_000))
         net.must("--offline", "sync")
@@ -41,6 +46,7 @@ def revoke(lines: str, control: bool = False) -> Faults:
         alice = net.caller("alice", "a")
         wait_for("service", lambda: alice.call("bob", "status").status == 200)
         net.must("revoke", "app9")
+        net.must("revoke", "zo\u00eb")
         # A machine that hangs makes the edition as slow as a million applications do.
         net.signal(signal.SIGSTOP, "c")
         commands.submit(net.admin, "drain", "b")

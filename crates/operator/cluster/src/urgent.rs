@@ -91,8 +91,8 @@ pub fn revoke_ahead(layout: &Layout, names: &[String], needs_all: bool) -> Resul
         Some((name.clone(), exact.or(alike.get(&normal_name(name)).copied())?))
     };
     let found: BTreeMap<String, &Application> = names.iter().filter_map(find).collect();
-    let is_known = |name| found.contains_key(name) || entries.contains_key(name);
-    if found.is_empty() || needs_all && !names.iter().all(is_known) {
+    let known = BTreeSet::from_iter(entries.keys().map(|it| normal_name(it)));
+    if found.is_empty() || needs_all && !wanted.is_subset(&known) {
         return Ok(None);
     }
 
