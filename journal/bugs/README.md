@@ -137,10 +137,15 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K3220](K3220.md): the last keys of a backlog between sites can be collected past their lifetime
 - [K3510](K3510.md): an heir issued earmarked keys that crossed a link which has just been retired
 - [K3660](K3660.md): a slave's node served an expired key until its source had told it
-- [K3661](K3661.md) (**open**): a slave's node that has just started can serve an expired key
-- [K3662](K3662.md) (**open**): a key that only a stopped copy had gets a whole lifetime again
+- [K3661](K3661.md): a slave's node that had just started served any expired key
+- [K3662](K3662.md): a key that only a stopped copy had got a whole lifetime again
 - [K3684](K3684.md) (**open**): a finished key within a site can be fetched again after a lost disk, if its keepers had not heard
-- [K3803](K3803.md) (**open**): a key can stay on a restored disk for longer than the search allows
+- [K3803](K3803.md): on an old disk, a key that its deed had dated took the longest lifetime of any other
+- [K4040](K4040.md) (**open**): a key does not expire while its master's node waits to get it back
+- [K4041](K4041.md) (**open**): a slave's node that has just started can still serve an expired key
+- [K4042](K4042.md) (**open**): after an old disk, a key within a site can take the lifetime of its keepers' older keys
+- [K4120](K4120.md): after an old disk, a key within a site took the longest lifetime of any other pair's
+- [K4140](K4140.md): a peer's key still leaves under two tokens, if its slave lives at the gateway
 
 ## Saved data is lost
 
@@ -359,10 +364,12 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3725](L3725.md): a moved slave that goes on collecting keeps his bare keys from being wrapped
 - [L3742](L3742.md): a link drops its near device's whole store while the far one answers 404 to everything
 - [L3785](L3785.md): a link drops its near device's whole store if the far one's key service alone is out for 40 s
-- [L3801](L3801.md) (**open**): an heir can start without a key between two applications of its own site
+- [L3801](L3801.md): the search fails an heir that starts without a key between two applications of its own site
 - [L3862](L3862.md): a link drops its near device's whole store, if the far node restarts while its device's key service is out
-- [L3881](L3881.md) (**open**): an old disk ended keys before it had heard of a rise, if the slave's node was silent for a few seconds
-- [L3902](L3902.md) (**open**): retiring a dead site leaves its waiting keys on one disk, with no alarm
+- [L3881](L3881.md): an old disk ended keys before it had heard of a rise, if the slave's node was silent for a few seconds
+- [L3902](L3902.md): retiring a dead site left its waiting keys on one disk with no alarm
+- [L4043](L4043.md) (**open**): once a dead site is retired, its waiting keys stay on one disk
+- [L4121](L4121.md): once a recovered site is retired, one keeper's lost disk freed the token of a key that its slave had
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -484,6 +491,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [A3482](A3482.md): the Java client judges some rare certificates differently from the Rust one
 - [A3685](A3685.md): a file of revocations waits behind a large change
 - [A3864](A3864.md): a file of revocations waited behind a large change, if one of its names is revoked already
+- [A4142](A4142.md): a file of revocations still waited behind a large change, if it spelt a revoked name in another Unicode form
 
 ## Wrong answers
 
@@ -745,7 +753,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2878](W2878.md): between a move's two proposals, a slave does collect new keys, against the manual
 - [W2890](W2890.md): the dashboard's advice on which link to upgrade moves among links that are alike
 - [W2891](W2891.md): a forecast can say that a site's key holds while its pair is refused for want of key
-- [W2892](W2892.md) (**open**): after a forced takeover, `report` can count too few keys, and state no doubt
+- [W2892](W2892.md): after a machine is killed, `report` can count too few keys, and state no doubt
 - [W2893](W2893.md): the timeline said that nothing was on record when filtered by `alice->bob`
 - [W2894](W2894.md) (**open**): after each takeover, more keys count as uncollected although every key was collected
 - [W2895](W2895.md): the timeline's rows were out of order after a takeover
@@ -775,9 +783,11 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3783](W3783.md): a collector's exports report one old disk or crash anew, each time that a recorder's trail turns over
 - [W3786](W3786.md): on a release build, a finished key within a site is still recorded as `expired` after a lost disk
 - [W3787](W3787.md) (**open**): a full recorder drops later own entries while it keeps earlier ones
-- [W3802](W3802.md) (**open**): a retry can get a new key just after both of its site's disks go back, as its witnesses change
+- [W3802](W3802.md): a retry can get a new key if both of its site's disks go back, and the first machine to lead then dies
 - [W3821](W3821.md): the log says that a standby is back when it has just fallen silent
 - [W3880](W3880.md): before `finalise`, a retry gets new keys if release 0.5.0 succeeds a site that was still fetching its deeds
+- [W4020](W4020.md): a refused `hand-over` blames the witnesses where the standby is too slow
+- [W4060](W4060.md): a site that has lost its quorum names no silent witness if their standbys answer
 
 ## Replies that are lost
 
@@ -1021,7 +1031,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S2736](S2736.md): a program that uses our client libraries leaves its session open in the token as it ends
 - [S2738](S2738.md): a Python client with a wrong key label ends its program's own sessions with the token
 - [S2739](S2739.md): the package's upgrade fails if a tunnel agent's PIN is a systemd credential
-- [S2740](S2740.md) (**open**): after one large enrolment every pod's Secret is too big to apply, and the manifests stop following changes
+- [S2740](S2740.md) (**open**): after a large enrolment in a network that has never run, its pods get no Secret
 - [S2821](S2821.md): after a move of busy slaves, their masters' node floods its line, stops other pairs and grows without end
 - [S2822](S2822.md): a standby with an empty disk needs twice its partner's disk and memory, and may never give cover again
 - [S3000](S3000.md): once a backlog has filled a site's recorders, its calls with tokens stop for good
@@ -1047,7 +1057,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3621](S3621.md) (**open**): at a gateway and its neighbours, a short stall of the standby and then a kill stops the site
 - [S3642](S3642.md) (**open**): after a lost disk, the keys that several stocks send again can fill a thin link
 - [S3701](S3701.md): after a lost disk, a site serves nobody until its recorder has sent the deeds of every waiting key
-- [S3703](S3703.md) (**open**): on a line of 10 Mbit/s, a standby that has restarted begins its copy again and again
+- [S3703](S3703.md): on a line of 10 Mbit/s, a standby that has restarted begins its copy again and again
 - [S3704](S3704.md): a recovery node stops its own pairs while it takes over a lost site's backlog
 - [S3705](S3705.md): a lost site's backlog holds up every call with a token at its recovery node
 - [S3741](S3741.md): a link stays dry for hours if its far device drops a backlog and answers 503 or an empty batch
@@ -1057,6 +1067,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3784](S3784.md): a link stays dry for hours if its far device drops a backlog and stops serving its status
 - [S3820](S3820.md): a site that loses its witnesses during a stall of its standby serves nobody, although both machines run
 - [S3861](S3861.md): a restart keeps a link dry for hours, if its far device answers 503 for a dropped backlog
+- [S4100](S4100.md) (**open**): a site that loses its witnesses just after its standby serves nobody, although the standby has restarted
+- [S4101](S4101.md): a link stayed dry for good, if its far device answers 503 for dropped keys and its near one is slow
 
 ## Not served in 200 ms, or not refused at once
 
@@ -1230,7 +1242,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3570](P3570.md): a master with many slaves is taken for one that ignores a pause
 - [P3571](P3571.md): a takeover just after an overload takes our clients half a second
 - [P3572](P3572.md): a standby refuses a caller that knows no other machine
-- [P3590](P3590.md) (**open**): on slow disks, a rekey can be missed just after both of its sites hand over
+- [P3590](P3590.md): on slow disks, a rekey can be missed just after both of its sites hand over
 - [P3591](P3591.md): a node that is catching up over a lossy line can refuse a few milliseconds late
 - [P3592](P3592.md) (**open**): after many faults, a machine can answer a few milliseconds late
 - [P3600](P3600.md): callers that dial for each call hang at a door that has fewer than 400 waiting
@@ -1244,7 +1256,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3641](P3641.md) (**open**): on links that hold 20 s of key, some bulk is refused at 90% of the bound as critical traffic starts
 - [P3680](P3680.md) (**open**): the Java client refuses some rare certificates that the Rust one takes
 - [P3702](P3702.md): if pairs rekey at the same instant, refusals go on for 17 s after an overload
-- [P3726](P3726.md) (**open**): an heir issues keys for 3 s for a far node that has long been down
+- [P3726](P3726.md): an heir issues keys for 3 s for a far node that has long been down
 - [P3745](P3745.md): a slow far device with a backlog gives under half of its link's rate
 - [P3800](P3800.md): a machine that is slow to reach, but never silent, makes its site miss rekeys
 - [P3860](P3860.md): pairs that ask on one tick, beside a steady load, are shed as a surge
