@@ -1,13 +1,13 @@
 # P560: a restart with a backlog can make refusals 40 ms late
 
-**Known issue.** While a node works through tens of thousands of keys after a restart, mostly with a lost or old disk, its refusals can be up to about 40 ms late, above all if its syncs are slow. It was seen only in virtual time.
+**Found by** the fault search: `keybraid search --seed 10995116280929`. It was seen only in virtual time.
 
-**Found by** the fault search: `keybraid search --seed 10995116280929`.
+**Cause.** The ledger [commits a backlog in parts](P420.md), but parts that came in one turn, or while the disk was busy, were joined again.
+In that seed a peer listed 47,000 keys within 2 ms, and one commit had them all. The simulator counted 27 ms for that turn, and a waiting call was refused after 208 ms.
+Three other seeds had commits of 14,000 to 33,000 records. In the test, one of 74,000 took 44 ms.
 
-**Cause.** The ledger [commits a backlog in parts](P420.md), but parts that come in one turn, or while the disk is busy, are joined again.
-In that seed a peer lists 47,000 keys within 2 ms, and one commit has them all. The simulator counts 27 ms for that turn, and a waiting call is refused after 208 ms.
-Seed 9895677650229 has a commit of 33,000 records, with syncs of 10 ms. In 8796178032512 one has 20,000, 15 s after an old disk. In 8796178034208 one has 14,000, and no disk of that node was lost. In the test, a commit of 74,000 records takes 44 ms.
+**Fix.** Once 4,096 writes await a commit, a node takes no more of its recorder's facts, and asks no peer for its next list of keys, until that commit has begun.
 
-**Fix to try.** Take the next part of a backlog only once the last has gone to the disk.
+**Cost.** A backlog comes back at no more than about 4,000 keys for each commit. So with syncs of over 8 ms, a site that has lost its disk serves later. Each stock can still add the four lists that are on their way.
 
-**Test.** `a_backlog_that_comes_back_to_a_slow_disk_…` in `crates/lab/sim/tests/scripted/waits.rs`.
+**Test.** `a_backlog_that_comes_back_to_a_slow_disk_holds_up_no_call` in `crates/lab/sim/tests/scripted/waits.rs`, which was seen to fail without the fix. The seeds have been redrawn since.

@@ -1,6 +1,5 @@
 //! A call has one deadline from its arrival, and what it waits for gives its refusal and its metrics.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{CollectRequest, MILLISECOND, Refusal, Revocations, SECOND, WaitTotals, WaitingFor};
 use keybraid_model::{Conditions, Place};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request};
@@ -158,11 +157,10 @@ fn a_backlog_comes_back_from_a_far_recorder_within_half_a_minute() {
     assert!(is_served(150.0), "it still refuses every call");
 }
 
+/// P560.
 #[test]
-fn a_backlog_that_comes_back_to_a_slow_disk_would_hold_up_no_call() {
+fn a_backlog_that_comes_back_to_a_slow_disk_holds_up_no_call() {
     let mut net = with_backlog();
     net.begin(Fault::SlowDisk { node: A, sync_time: 60 * MILLISECOND });
-    open_bug("P560", "a call is overdue", || {
-        every_call_is_answered_in_time_after_a_restart(net, DiskFate::Empty, |_| {})
-    });
+    every_call_is_answered_in_time_after_a_restart(net, DiskFate::Empty, |_| {});
 }

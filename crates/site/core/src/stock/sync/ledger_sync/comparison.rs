@@ -7,10 +7,11 @@
 //! own sums, until a range is small enough to be listed. Only a few answers are in flight at once, so other messages
 //! never wait long behind them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use crate::env::Env;
+use crate::journal::Pending;
 use crate::stock::ledger::{Ledger, MAX_PARTS, Sums};
 use crate::stock::shared::Shared;
 use crate::wire::{LedgerMessage, Listing, Sum};
@@ -40,6 +41,8 @@ pub(in crate::stock) struct Comparison {
     /// The newer keys that have yet to be listed, by whichever end has them.
     newer: Range<u64>,
     newer_in_flight: usize,
+    /// This end is to ask for another listing of those as each of these commits begins.
+    more_after: VecDeque<Pending>,
     sums: Sums,
     has_sent_sums: bool,
     /// The other end's sums, of which the newest and smallest ranges are last.
@@ -60,6 +63,7 @@ impl Comparison {
             their_end: None,
             newer: 0..0,
             newer_in_flight: 0,
+            more_after: VecDeque::new(),
             sums: Sums::new(account),
             has_sent_sums: false,
             unchecked: Vec::new(),
@@ -85,7 +89,10 @@ impl Comparison {
 
     /// Whether it has more to do without hearing from the other end.
     pub fn has_steps(&self) -> bool {
-        !self.sums.is_whole() || !self.gaps.is_empty() || self.is_level() && !self.unowed.is_empty()
+        !self.sums.is_whole()
+            || !self.more_after.is_empty()
+            || !self.gaps.is_empty()
+            || self.is_level() && !self.unowed.is_empty()
     }
 
     pub fn on_opening(&mut self, end: u64) {
@@ -106,9 +113,13 @@ impl Comparison {
             }
         }
         self.newer.start = self.newer.start.max(listing.serials.end);
-        match self.newer.is_empty() {
-            true => ledger.accounts.on_entered_below(env, shared.id, self.newer.end),
-            false => shared.send(LedgerMessage::More),
+        if self.newer.is_empty() {
+            self.more_after.clear();
+            ledger.accounts.on_entered_below(env, shared.id, self.newer.end);
+        } else if let Some(commit) = env.journal.full_commit() {
+            self.more_after.push_back(commit);
+        } else {
+            shared.send(LedgerMessage::More);
         }
     }
 
@@ -147,6 +158,9 @@ impl Comparison {
 
     /// Returns some of the keys that the other end has never entered, newest first.
     pub fn advance(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Vec<KeyId> {
+        while self.more_after.pop_front_if(|commit| !env.journal.has_yet_to_begin(commit)).is_some() {
+            shared.send(LedgerMessage::More);
+        }
         let window = IN_FLIGHT + (shared.channel.liveness.round_trip.get() / ROUND_TRIP_PER_MESSAGE) as usize;
         while !self.newer.is_empty() && self.newer.end == self.own_end && self.newer_in_flight < window {
             if self.their_end == Some(self.newer.start) {
