@@ -6,6 +6,6 @@
 
 **Fix.** A caller that has waited 0.4 s is overdue, and is either turned away or served next. It is a flood once a caller has waited 0.65 s all the same while newcomers keep up with the turns and over 400 have come in a row, or callers have been overdue for 2 s. Each caller's own timer applies that, so it needs no newcomer. An address whose own queue is draining is spared.
 
-**Cost.** A burst of over 400, or one on top of a stream of dials, loses its overdue callers if it is still arriving after 0.65 s. A small flood that begins from nothing still leaves callers in silence for its first 2 s or so, since it looks like [P1](P1.md)'s burst ([P3863](P3863.md)). While a smaller burst drains, newcomers wait behind its overdue callers.
+**Cost.** A burst of over 400 loses its overdue callers if it is still arriving after 0.65 s. A small flood still leaves callers in silence for its first 2 s or so, since it looks like [P1](P1.md)'s burst ([P3863](P3863.md)). While a smaller burst drains, newcomers wait behind its overdue callers.
 
-**Test.** `a_stream_that_outgrows_the_door_leaves_nobody_a_second_of_silence` in `crates/site/https/src/turns.rs`, which fails on the old rule.
+**Test.** `a_flood_leaves_nobody_over_a_second_of_silence` in `crates/site/https/src/turns.rs`. Its four floods begin from nothing, and no caller after the first 400 may wait over 0.7 s.

@@ -10,4 +10,4 @@
 
 **Cost.** A small flood from nothing is known only after about 2 s, as it was before P3600 ([P3605](P3605.md)).
 
-**Test.** `a_burst_that_takes_over_a_second_to_arrive_is_served_in_full` in `crates/site/https/src/turns.rs`, which fails without the count.
+**Test.** `a_burst_that_takes_over_a_second_to_arrive_is_served_in_full_even_after_a_trickle` in `crates/site/https/src/turns.rs`, which fails without the count.

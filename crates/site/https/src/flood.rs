@@ -22,7 +22,7 @@ pub const EBB: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Flood {
     arrivals: Recent,
-    /// How many have come since a period had none.
+    /// How many have come since one found the door free, or a period had none.
     in_a_row: usize,
     turns: Recent,
     /// When the first and the last of an unbroken series of callers were overdue.
@@ -31,8 +31,8 @@ pub struct Flood {
 }
 
 impl Flood {
-    pub fn on_arrival(&mut self) {
-        self.in_a_row = if self.arrivals.count() == 0 { 1 } else { self.in_a_row + 1 };
+    pub fn on_arrival(&mut self, must_wait: bool) {
+        self.in_a_row = if !must_wait || self.arrivals.count() == 0 { 1 } else { self.in_a_row + 1 };
         self.arrivals.add();
     }
 

@@ -122,7 +122,8 @@ impl Turns {
         let (sender, turn) = oneshot::channel();
         {
             let mut waiting = lock(&self.0);
-            waiting.flood.on_arrival();
+            let must_wait = waiting.free == 0;
+            waiting.flood.on_arrival(must_wait);
             if let Some(free) = waiting.free.checked_sub(1) {
                 waiting.free = free;
                 return Ok(Turn(Some(self.clone())));
@@ -211,21 +212,39 @@ mod tests {
         assert!(waits(&turns, 1, gaps).await.iter().all(|(_, had_turn)| *had_turn));
     }
 
-    /// P3600.
-    #[tokio::test(start_paused = true)]
-    async fn a_stream_that_outgrows_the_door_leaves_nobody_a_second_of_silence() {
-        for gap_ms in [2, 5, 8, 9] {
-            let (turns, gap) = (Turns::new(1), Duration::from_millis(gap_ms));
-            waits(&turns, 1, [2 * HANDSHAKE; MANY]).await;
-            let waits = waits(&turns, 1, [gap; 1500]).await;
-            assert!(waits.iter().all(|(waited, _)| *waited <= LONGEST_WAIT + RUSH_AFTER), "{gap:?}");
+    /// The longest wait in each of four floods. By their ends, the door must use its turns for prompt callers.
+    async fn longest_in_floods() -> Vec<Duration> {
+        let mut longest = Vec::new();
+        for gap in [2, 5, 8, 9].map(Duration::from_millis) {
+            let waits = waits(&Turns::new(1), 1, [gap; 1500]).await;
             let in_time = waits[1000..].iter().filter(|(waited, _)| *waited <= RUSH_AFTER).count() as u32;
             assert!(in_time * HANDSHAKE >= 450 * gap, "{gap:?}: {in_time}");
+            assert!(waits[MANY..].iter().all(|(waited, _)| *waited <= LONGEST_WAIT + RUSH_AFTER), "{gap:?}");
+            longest.extend(waits.into_iter().map(|(waited, _)| waited).max());
         }
+        longest
+    }
+
+    /// P3600.
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_leaves_nobody_over_a_second_of_silence() {
+        let longest = longest_in_floods().await;
+        assert!(longest.iter().all(|waited| *waited <= Duration::from_secs(1)), "{longest:?}");
     }
 
     #[tokio::test(start_paused = true)]
-    async fn nor_would_a_small_flood_that_begins_from_nothing() {
+    async fn its_first_callers_would_wait_no_longer_than_the_rest() {
+        let longest = longest_in_floods().await;
+        keybraid_bugs::open_bug("P3605", "of silence", || {
+            assert!(
+                longest.iter().all(|it| *it <= LONGEST_WAIT + RUSH_AFTER),
+                "they met {longest:?} of silence"
+            )
+        });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_would_those_at_a_slower_door() {
         let (turns, mut callers) = (Turns::new(1), tokio::task::JoinSet::new());
         for turns in (0..500).map(|_| turns.clone()) {
             sleep(HANDSHAKE).await;
@@ -242,11 +261,13 @@ mod tests {
         });
     }
 
-    /// P3863.
+    /// P3863 and P4102.
     #[tokio::test(start_paused = true)]
-    async fn a_burst_that_takes_over_a_second_to_arrive_is_served_in_full() {
-        let waits = waits(&Turns::new(1), 1, [2 * HANDSHAKE / 5; 380]).await;
-        assert!(waits.iter().all(|(_, had_turn)| *had_turn));
+    async fn a_burst_that_takes_over_a_second_to_arrive_is_served_in_full_even_after_a_trickle() {
+        for trickle in [0, 2 * MANY] {
+            let gaps = vec![4 * HANDSHAKE; trickle].into_iter().chain([2 * HANDSHAKE / 5; 380]);
+            assert!(waits(&Turns::new(1), 1, gaps).await.iter().all(|(_, had_turn)| *had_turn), "{trickle}");
+        }
     }
 
     /// S2415.
