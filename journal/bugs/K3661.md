@@ -10,4 +10,4 @@ For 4 s it served any key that its source had yet to end. So it did for 4 s afte
 
 **Cost.** In those 4 s too, a call for a key that is past its end waits a round trip, or a second if its source is silent.
 
-**Test.** `nor_does_one_that_has_just_started`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. The same steps serve the key late if its master has a recovery node, and so is still spared.
+**Test.** `nor_does_one_that_has_just_started`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. It fails without the fix.

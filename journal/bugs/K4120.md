@@ -18,4 +18,4 @@ In a recorded run, such keys were served after 84 s where the lifetime was 20 s.
 
 **Cost.** An old disk can lose a rise that has come and gone, if every keeper missed it and it was no longer than another node's older keys' lifetime. A key between two sites already needs its one other holder to have heard ([L70](L70.md)).
 
-**Test.** `an_old_disk_gives_a_key_within_a_site_no_lifetime_of_a_far_nodes_keys`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. The same steps fail if the older keys are for keepers, whose word still counts. The script that first showed it holds.
+**Test.** `an_old_disk_gives_a_key_within_a_site_no_lifetime_of_a_far_nodes_keys`, in `crates/lab/sim/tests/scripted/delivery/ages.rs`. It fails without the fix, and the script that first showed it holds.

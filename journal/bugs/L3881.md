@@ -29,4 +29,4 @@ A first fix covered only disks that the witnesses had shown to be old. An idle n
 
 **Cost.** If its source restarts while its other holder is silent, a key can outlive its end by up to a lifetime. Meanwhile its stock is scanned once a second, and a retry for it gets 503. A rise costs one round of the witnesses.
 
-**Tests.** In `crates/lab/sim/tests/scripted/delivery/ages.rs`, between sites and within one: `an_old_disk_waits_to_hear_of_a_rise` for the first fix, and `so_does_one_that_nobody_knows_to_be_old` and `the_witnesses_note_a_rise_at_once`, which both failed without the second. The test after them has the bound.
+**Tests.** In `crates/lab/sim/tests/scripted/delivery/ages.rs`, between sites and within one: `an_old_disk_waits_to_hear_of_a_rise` for the first fix, and `so_does_one_that_nobody_knows_to_be_old` and `the_witnesses_note_a_rise_at_once`, which both failed without the second. The test after them has the bound. The script that showed it holds, and of 1,500 fresh seeds one failed, as it had before ([K4040](K4040.md)).

@@ -18,4 +18,4 @@ It was what was left of [L605](L605.md). Release 0.5.0 has it too.
 
 **Cost.** After such a retirement `status` shows an alarm until those keys are collected or expire.
 
-**Test.** `an_alarm_is_raised_while_a_key_waits_whose_other_end_has_retired`, in `crates/lab/sim/tests/scripted/restoring.rs`, for either end. It was not run without the fix, but the script that first showed this saw no alarm in the same steps.
+**Test.** `an_alarm_is_raised_while_a_key_waits_whose_other_end_has_retired`, in `crates/lab/sim/tests/scripted/restoring.rs`, for either end. It fails without the fix. On real processes, `status` now exits with 1 before the disk is lost.

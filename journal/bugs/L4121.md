@@ -20,4 +20,4 @@ A retry got other keys, although the slave had just collected the first under a 
 
 **Not taken.** A keeper could stay silent about such a pad for a key's lifetime. But then a key that is truly lost would hold up its token and its slave for over an hour.
 
-**Tests.** `a_keepers_lost_disk_frees_no_token_of_a_key_that_its_slave_can_still_have` and the next, in `crates/lab/sim/tests/scripted/recovery/heirlooms.rs`.
+**Tests.** `a_keepers_lost_disk_frees_no_token_of_a_key_that_its_slave_can_still_have` and the next, in `crates/lab/sim/tests/scripted/recovery/heirlooms.rs`. Both fail without the fix.

@@ -11,7 +11,7 @@ The judge knew only how long a key must wait. It now also knows how long one may
 | 300 that bring back settings | 23 failed | 0 | 0 |
 | 100 that lose nodes | 32 failed | 2 | 0 |
 
-Half of the first kind have some key excused, since its source and another holder both lose their disks.
+Half of the first kind have some key excused, since its source and another holder both lose their disks. A disk that was lost before the call is no longer an excuse, but 267 of 500 such seeds still need one. The planted bug `ForgetAges` starts each lifetime again with each run, and the 95th of these seeds is the first to catch it.
 
 ## The design
 
