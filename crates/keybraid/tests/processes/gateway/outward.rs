@@ -9,7 +9,7 @@ use serde_json::json;
 use super::at_each_machine;
 use super::awkward::{Awkward, Habit, KEYS, VOID, random_key, sending};
 use super::inward::assert_gone;
-use crate::harness::{Pair, eventually, final_status, once_recovered, until};
+use crate::harness::{Pair, amend_settings, eventually, final_status, once_recovered, until};
 
 pub const SLOW: Habit = Habit::Acknowledges("relayed", 400);
 
@@ -117,6 +117,29 @@ async fn a_ready_key_that_the_peer_voids_is_not_given_out() {
     )
     .await;
     assert!(!sent.contains(&json!(pair.issue().await.0.id)));
+}
+
+/// W4141. The second batch fills the quota of keys that are kept for retries, and so ends a part of the first.
+#[tokio::test]
+async fn a_retry_whose_keys_are_partly_forgotten_gets_no_final_answer() {
+    let peer = Awkward::start(false, "").await;
+    for node in ["city", "border"] {
+        amend_settings(&peer.net, node, |it| it.limits.quota_keys = 16).await;
+    }
+    let alice = peer.net.app("alice");
+    let status = async |token: &str| {
+        alice.send(&Request::enc_keys("zoe", 10, 256).with_idempotency_key(token)).await.unwrap().status
+    };
+    for token in ["first", "second"] {
+        until("it is served", async || status(token).await == 200).await;
+    }
+    until("the first is refused", async || {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        let status = status("first").await;
+        assert!(status == 200 || status == 503, "the retry got {status}");
+        status == 503
+    })
+    .await;
 }
 
 /// L673.
