@@ -572,6 +572,32 @@ fn a_key_that_took_one_path_keeps_its_mark_when_both_of_its_nodes_have_bad_disks
     }
 }
 
+/// The same steps, where the slave's node is the source's only witness. Its copy is from before the issue.
+#[test]
+fn so_it_would_if_its_deed_has_gone_back_with_its_destination() {
+    let mut net = Net::warm_with(&[&THREE_PATHS[..5], &[(R3, B), (R4, B)]].concat(), Default::default());
+    net.world().reconfigure(A, |config| config.witnesses = vec![B]);
+    net.wait(5 * SECOND);
+    (100..120).for_each(|token| drop(net.rekey(&with_token(token, Pair::a_to_b()))));
+    net.wait(SECOND);
+    assert_eq!(net.recorder(A), Some(B));
+    let (early, pair) = (net.back_up(), with_token(7, Pair::a_to_b()));
+    let first = net.ask(&pair).unwrap();
+    relocate(&mut net, &mut Mover::default(), "master-0", A, R4);
+    net.wait(2 * SECOND);
+    retry_over_one_path(&mut net, &pair, &first);
+    let down = net.kill(A, DiskFate::Empty);
+    net.restart(&[B], early);
+    net.end(down);
+    net.wait(10 * SECOND);
+    net.world().take_over(B.into());
+    let pair = pair.with(|it| it.refuse_single_path = true);
+    let is_marked = net.collect_within(20 * SECOND, &pair, &first).single_path;
+    // The checker takes a pair's terms to be fixed.
+    std::mem::forget(net);
+    open_bug("K4143", "no mark", || assert!(is_marked, "it was served with no mark"));
+}
+
 /// W2144. Its destination has restarted before it heard whose the key is.
 #[test]
 fn a_pair_that_has_always_refused_one_path_gets_no_mark_after_a_move() {
