@@ -41,7 +41,7 @@ def one_age_for_all() -> Faults:
         wait_for("a standby", lambda: net[active].total('role{role="standby"}'))
         takeovers, backlog = total("takeovers"), total("uncollected")
         stage(backlog >= PAIRS * CALLS * 128, f"the backlog is only {backlog:.0f} keys")
-        # The new active machine cannot tell that the stock was never issued. It counts that too, and keeps it longer.
+        # Any keys that it counts beyond those that were served are taken for stock.
         stock = backlog - PAIRS * CALLS * 128
         stage(stock < backlog / 20, f"{stock:.0f} keys were in stock")
         # A host that takes a core from the active machine alone causes a takeover. So the two wait on one.

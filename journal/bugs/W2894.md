@@ -1,11 +1,13 @@
 # W2894: after each takeover, more keys count as uncollected although every key was collected
 
-**Known issue.** `status`, the dashboard and `keybraid_uncollected_keys` show them.
+`status`, the dashboard and `keybraid_uncollected_keys` showed them.
 
 **Found by** a model trying the dashboard in a browser. Three takeovers left 27, 41 and then 70.
 
-**Cause,** by reading. A new run cannot tell which of its partner's ready keys were issued, so it keeps them for a lifetime. `Ledger::uncollected` counts them with those that are known to wait.
+**Cause.** A new run keeps its predecessor's ready keys for a lifetime, since its disk may be an old copy that lacks their issue. `Ledger::uncollected` counted them with those that are known to wait.
 
-**A fix to try.** Count them apart. `retire-node` reads the same figure, and must go on waiting for both.
+**Fix.** The ledger counts them apart, as left over, and those three show the rest. Every issue is stored before its reply, so that is exact unless the disk is old. A node's raw status keeps the sum under its old name, so `retire-node` still waits for both, also that of 0.5.0.
 
-**Test.** `takeovers_would_leave_no_key_counted_as_uncollected`, in `crates/lab/sim/tests/scripted/counts.rs`.
+**Cost.** `retire-node` can wait for keys while `status` shows none. After a lost disk, the ready keys that peers send back still count as uncollected, since nothing then tells them from issued ones.
+
+**Test.** `takeovers_change_no_count_of_keys_that_wait`, in `crates/lab/sim/tests/scripted/counts.rs`. It was an expected failure.

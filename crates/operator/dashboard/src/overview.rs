@@ -415,7 +415,7 @@ impl NodeView {
             doubted_tokens: status.map_or(Vec::new(), |status| status.doubted_tokens.clone()),
             machines: node.sides().zip(both).filter(|_| is_paired).map(machine).collect(),
             covered: is_paired.then_some(status.is_some() && is_covered),
-            uncollected_keys: status.map_or(0, |status| status.uncollected_keys),
+            uncollected_keys: status.map_or(0, |status| status.waiting_keys()),
         }
     }
 }

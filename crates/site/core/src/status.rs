@@ -21,6 +21,9 @@ pub struct NodeStatus {
     pub scarce: Vec<(NodeId, crate::LinkEnds)>,
     /// Keys that this node has issued, or may have before a restart, and has not heard the end of.
     pub uncollected_keys: u64,
+    /// Those of them that an earlier run had ready, and that no master has had unless this disk is old.
+    #[serde(default)]
+    pub left_over_keys: u64,
     /// The nodes that have lost keys of which this one has the only copy.
     #[serde(default)]
     pub owed_nodes: Vec<NodeId>,
@@ -58,6 +61,13 @@ pub struct NodeStatus {
     /// Its setting, or a longer one that keys still have. `None` likewise, and from release 0.4.0.
     #[serde(default)]
     pub longest_lifetime_s: Option<u64>,
+}
+
+impl NodeStatus {
+    /// The uncollected keys that operators are shown.
+    pub fn waiting_keys(&self) -> u64 {
+        self.uncollected_keys.saturating_sub(self.left_over_keys)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

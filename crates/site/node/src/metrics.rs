@@ -64,7 +64,7 @@ pub fn render(report: &StatusReport, timings: &Timings) -> String {
     page.single("peer_connections", "Open connections to other nodes.", report.peer_connections);
     page.single("frozen_bytes", "Stored key that waits for `admin thaw`.", status.frozen_bytes);
     page.single("silent_witnesses", "Witnesses that have not kept up.", status.silent_witnesses.len());
-    page.single("uncollected_keys", "Keys that wait to be collected.", status.uncollected_keys);
+    page.single("uncollected_keys", "Keys that wait to be collected.", status.waiting_keys());
     for (family, help, value) in [
         ("keys_issued_total", "Keys given to masters.", counters.keys_issued),
         ("keys_delivered_total", "Keys given to slaves.", counters.keys_delivered),

@@ -198,12 +198,15 @@ fn a_refused_export_is_unseen_or_in_doubt_if_its_master_has_moved() {
     }
 }
 
+/// W2894.
 #[test]
-fn takeovers_would_leave_no_key_counted_as_uncollected() {
+fn takeovers_change_no_count_of_keys_that_wait() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     net.world().add_standby(A);
     net.rekey_for(5 * SECOND, &pair);
     net.within(5 * SECOND, |net| net.status(A).uncollected_keys == 0);
+    let other = Pair::new(1, A, B).with(|it| it.count = 3);
+    let waiting = net.ask(&other).unwrap();
     for _ in 0..3 {
         let death = net.begin(Fault::Kill(A, Default::default()).at(Which::Active));
         net.wait(SECOND);
@@ -211,8 +214,8 @@ fn takeovers_would_leave_no_key_counted_as_uncollected() {
         net.rekey_for(5 * SECOND, &pair);
     }
     net.wait(30 * SECOND);
-    let left = net.status(A).uncollected_keys;
-    open_bug("W2894", "uncollected", || {
-        assert_eq!(left, 0, "keys that nobody was given count as uncollected")
-    });
+    assert!(net.status(A).uncollected_keys > 3, "the test stages nothing");
+    assert_eq!(net.status(A).waiting_keys(), 3);
+    net.collect(&other, &waiting).unwrap();
+    net.within(5 * SECOND, |net| net.status(A).waiting_keys() == 0);
 }

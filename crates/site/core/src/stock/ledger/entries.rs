@@ -45,6 +45,8 @@ pub(crate) struct Tally {
     pub issued: usize,
     /// Those of them that have not been handed over.
     pub uncollected: usize,
+    /// Those of these that are only [left over](HeldKey::is_left_over).
+    pub left_over: usize,
     /// Those that this node has lost.
     pub missing: usize,
     /// Those that it has the bytes of.
@@ -74,6 +76,7 @@ impl Tally {
     fn count(&mut self, held: &HeldKey, by: fn(usize, usize) -> usize) {
         self.issued = by(self.issued, held.may_be_issued().into());
         self.uncollected = by(self.uncollected, held.is_uncollected().into());
+        self.left_over = by(self.left_over, (held.is_uncollected() && held.is_left_over()).into());
         self.missing = by(self.missing, held.stored.is_lost().into());
         self.deed_bytes = by(self.deed_bytes, deed_bytes(&held.stored));
         if held.stored.key.is_some() {

@@ -4,7 +4,7 @@
 //! nothing before they are needed, and are given up by forgetting them.
 
 use crate::earmarks::Earmarked;
-use crate::stock::ledger::{HEIRS_SHARE, Ledger, State};
+use crate::stock::ledger::{HEIRS_SHARE, Ledger};
 use crate::{KeyId, Micros, StockId};
 
 #[derive(Default)]
@@ -67,6 +67,5 @@ fn id_of(stock: StockId, serial: u64) -> KeyId {
 }
 
 fn is_untouched(ledger: &Ledger, stock: StockId, serial: u64) -> bool {
-    let held = ledger.get(stock, id_of(stock, serial));
-    held.is_some_and(|it| it.state == State::Loaded && it.stored.issued.is_none() && !it.is_pad)
+    ledger.get(stock, id_of(stock, serial)).is_some_and(|it| it.is_left_over())
 }
