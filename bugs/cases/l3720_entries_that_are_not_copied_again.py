@@ -51,8 +51,10 @@ def recorded_key(net: Net, node: str) -> tuple[Key, str]:
 
 def stop_witness(net: Net, name: str, node: str) -> None:
     """Ends once the node has all its voters again. With two of three down it could name no recorder."""
+    line = f'"{name}.standby" now votes'
+    before = net[node].log.read_text().count(line)
     net.stop(name)
-    wait_for(f"{name}.standby to vote", lambda: f'"{name}.standby" now votes' in net[node].log.read_text())
+    wait_for(f"{name}.standby to vote", lambda: net[node].log.read_text().count(line) > before)
 
 
 @contextmanager
