@@ -9,4 +9,4 @@ Release 0.5.0 had the same fault, and served a little more. The likely reason is
 
 **Cost.** Those callers' normal calls are refused from a wait for a core of 1.75 ms. Only a node on one thread measures that wait.
 
-**Test.** `a_queue_for_the_cores_that_kept_connections_can_bear_sheds_callers_that_dial_each_time` in `crates/site/node/src/key_service/shedding.rs`, which fails with the old count, and the one in `diallers.rs`.
+**Test.** `a_queue_for_the_cores_that_kept_connections_can_bear_sheds_callers_that_dial_each_time` in `crates/site/node/src/key_service/shedding.rs`, which was seen to fail with the old count. It does not show that a node applies the count, or what that gains. See also the one in `diallers.rs`.

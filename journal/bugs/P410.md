@@ -20,4 +20,4 @@ So on the long line this release is worse. Its delay came from a Python proxy, w
 
 **Cost.** A site with critical pairs and syncs of 20 ms or more always has the smaller bound, which is about 25 Mbit/s of key for each destination. Of a burst of more than two or three of the largest calls for one destination, the rest are then refused. A critical pair's first call to a far node has the same effect for 5 s.
 
-**Test.** `while_urgent_calls_are_slow_each_destination_has_one_large_call` in `crates/site/node/src/key_service/large.rs`, which fails without the rule. A script in `bugs/cases/p4_large_calls.py` shows the rule on a real node, and fails on the build before. They have replaced the first script, which went by timing.
+**Test.** `while_urgent_calls_are_slow_each_destination_has_one_large_call` in `crates/site/node/src/key_service/large.rs`, which was seen to fail without the rule. A script in `bugs/cases/p4_large_calls.py` shows the rule on a real node, and fails on the build before. [P4](P4.md)'s bursts require a critical pair to be on time beside large calls. The first script, with syncs of 30 ms, is no check: on cores that other work shared it missed 0, 19 and 31 rekeys with the fix, and 139 without.

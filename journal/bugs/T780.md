@@ -7,7 +7,7 @@
 **Fix.** [P3](P3.md), [P460](P460.md) and [P531](P531.md) are staged with pauses or slow syncs, and must show. So must [P8](P8.md), [S76](S76.md), [S460](S460.md), [P52](P52.md) and [P140](P140.md), in virtual time.
 
 [S11](S11.md)'s needless takeover had to show in virtual time, and is fixed.
-[P4](P4.md) and [P410](P410.md) must show on real processes, since the simulator has neither the line nor the bound on large calls. Each has a control that holds.
+[P4](P4.md) and [P410](P410.md) are fixed, and their scripts must hold on real processes, since the simulator has neither the line nor the bound on large calls.
 
 [W1561](W1561.md), [W1721](W1721.md) and [P2201](P2201.md) are fixed, each with a test that does not depend on timing.
 
