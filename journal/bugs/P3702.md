@@ -16,7 +16,7 @@ With 900 pairs and eight such processes for 4 s, refusals lasted 16 s in one run
 
 **Cause.** In `node/src/key_service/throttle.rs`, each refusal keeps the bound in force for `LIFTED_AFTER`, a second. The next burst begins less than a second after the last one's final refusal, so the bound is never lifted. `observe` counts the idle time between bursts as one step of 20 ms. So `usual`, which fell in the overload, rises by only a few percent a second, and the bucket holds only 15 ms of that rate.
 
-**Fix.** The bound is lifted 0.2 s after its last refusal. It returns early only for requests that have kept coming for 0.2 s, which no burst does. And a long line brings it into force only while requests are still arriving.
+**Fix.** The bound is lifted 0.2 s after its last refusal. It returns early only for requests that have kept coming for 0.2 s, which no burst does. And a long line refuses calls only while requests are still arriving.
 
 **Cost.** None was found. An overload that pauses for 0.2 s starts again from the rate that was lately admitted.
 

@@ -12,7 +12,7 @@ A refusal takes 40 to 50 µs on that host. Once callers have waited 50 ms they a
 
 ## The design
 
-**Arrivals tell a surge from a backlog.** The line counts requests from connections that have been idle for 150 ms. That leaves out closed loops and pairs that are catching up. A stall's backlog only makes up for the gap before it, and a burst stops arriving. What is left is a steady load that has risen, and only that brings the bound into force early.
+**Arrivals tell a surge from a backlog.** The line counts requests from connections that have been idle for 150 ms. That leaves out closed loops and pairs that are catching up. A stall's backlog only makes up for the gap before it, and a burst stops arriving. What is left is a steady load that has risen, and only that brings the bound into force early, [once it has lasted](#bursts-come-first).
 
 **The bound is lifted after 0.2 s, and returns early for 2 s.** Keeping it in force that long would have made [P3702](../bugs/P3702.md) worse.
 
@@ -39,6 +39,25 @@ With standbys, at about twice capacity. Each row adds to the one above.
 | A first pause of 0.5 s | 7,805 late. A pause acts only on a pair's next call. |
 | Starting the bound 30% below the admitted rate | No fewer late calls, and 61% served against 67% |
 | Holding a retrying caller's refusals 20 ms longer, with a pause of at least 0.1 s | 3,619 and 5,487 served against 3,566 and 4,887, and a few more calls over 200 ms |
+
+## Bursts come first
+
+At first a rise brought the bound into force within 40 ms. That gave the figures above, and shed bursts that 0.5.0 served ([P3606](../bugs/P3606.md), [P4103](../bugs/P4103.md)). For its first 50 ms a burst is the same as an overload, so one of the two must give way. A burst is plain use, and the start of an overload is still met better than on 0.5.0. So a rise now counts only after 0.2 s, and a long queue before that refuses only the calls that meet it.
+
+The overload is `bench overload --standbys --duration 8 --capacity 8000`. The bursts are P4103's, of 2,000 pairs and of 1,600. Each figure is one run on a busy host whose speed drifted twofold, so **these rank the designs only roughly.**
+
+| Design | Overload: served, of 8,000 | Calls over 200 ms | Bursts of 2,000: served in time, of 36,000 | Of 1,600, of 32,400 |
+|---|---|---|---|---|
+| 0.5.0 | 47%; 55% | 8.9%; 7.9% | 16,118; 16,976 | 30,181; 22,073; 16,058 |
+| A rise counts at once | 91%; 85%; 108% | 0; 0; 1.4% | | 9,264 |
+| After 0.2 s, and a line of 110 ms starts the bound | 81%; 65% | 0.04%; 1.8% | | |
+| So does a whole way of 110 ms in a rise | 115%; 64%; 127% | 0; 3.5%; 0 | 26,491 | 25,423; 24,447 |
+| **Either only refuses the calls that meet it** | 72%; 102%; 93%; 52% | 0.9%; 0; 0; 5.0% | 26,593; 25,922 | 19,316; 22,076; 14,444 |
+| The same from 70 ms | 86%; 114%; 51% | 0; 0; 4.6% | | |
+| The same, and no rise starts the bound | 56%; 60% | 10.3%; 4.7% | 26,366 | |
+
+Those runs do not tell the chosen design from the one above it. It was chosen because in virtual time it costs a burst only its excess, and because it asks no pair for a pause that would outlast the burst.
+I suspected our client's conditional tries too. Swapping the two releases' load generators showed no difference beyond the noise.
 
 ## Callers that dial for each call
 

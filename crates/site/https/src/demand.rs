@@ -20,15 +20,11 @@ const STEADY_AFTER: Duration = Duration::from_millis(200);
 const RECENT_S: f32 = 0.15;
 const USUAL_S: f32 = 1.0;
 const KNOWN_AFTER: Duration = Duration::from_millis(1600);
-/// A surge is this far above the usual, and has been for this many periods.
-const SURGE_TIMES: f32 = 1.3;
-const SURGE_PERIODS: u32 = 3;
+/// A rise is this far above the usual, and has been for this many periods.
+const RISE_TIMES: f32 = 1.3;
+const RISE_PERIODS: u32 = 3;
 /// A rise has ended once it has paused this long.
 const ENDS_AFTER: Duration = Duration::from_millis(100);
-/// A burst on top of a steady load begins as a surge does. So for this long after one, a rise is taken for the next.
-const BURSTS_RECUR_FOR: Duration = Duration::from_secs(600);
-/// For this long after a surge, short rises come from the callers that it has driven away.
-const AFTERMATH: Duration = Duration::from_secs(10);
 
 /// How requests are arriving. Each implies those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
@@ -39,12 +35,14 @@ pub enum Demand {
     Heavy,
     /// For longer than a burst lasts.
     Steady,
-    /// It has been steady, and has just risen well above that.
+    /// It has been steady, and has just risen well above that. A burst and an overload both begin so.
+    Rising,
+    /// The rise has outlasted any burst.
     Surging,
 }
 
 impl Demand {
-    pub(crate) const ALL: [Self; 4] = [Self::Slight, Self::Heavy, Self::Steady, Self::Surging];
+    pub(crate) const ALL: [Self; 5] = [Self::Slight, Self::Heavy, Self::Steady, Self::Rising, Self::Surging];
 }
 
 #[derive(Default)]
@@ -57,35 +55,9 @@ pub(crate) struct Arrivals {
     /// These grow with each period that counts, and shrink with each other.
     heavy_for: Duration,
     high_periods: u32,
-    rises: Rises,
+    /// When the present rise was first and last seen.
+    rise: Option<(Instant, Instant)>,
     demand: Demand,
-}
-
-#[derive(Default)]
-struct Rises {
-    /// When the present one was first and last seen.
-    present: Option<(Instant, Instant)>,
-    bursts_until: Option<Instant>,
-    aftermath_until: Option<Instant>,
-}
-
-impl Rises {
-    fn is_surge(&mut self, now: Instant, has_risen: bool) -> bool {
-        let is_before = |until: Option<Instant>| until.is_some_and(|until| now < until);
-        match self.present.take_if(|(_, last)| now >= *last + ENDS_AFTER) {
-            Some((first, last)) if last >= first + STEADY_AFTER => {
-                self.aftermath_until = Some(now + AFTERMATH)
-            }
-            Some(_) if !is_before(self.aftermath_until) => self.bursts_until = Some(now + BURSTS_RECUR_FOR),
-            _ => {}
-        }
-        if !has_risen {
-            return false;
-        }
-        let first = self.present.map_or(now, |(first, _)| first);
-        self.present = Some((first, now));
-        !is_before(self.bursts_until) || now >= first + STEADY_AFTER
-    }
 }
 
 impl Arrivals {
@@ -102,20 +74,25 @@ impl Arrivals {
         let rate = std::mem::take(&mut self.count) as f32 / period.as_secs_f32();
         let follow = |mean: f32, over_s: f32| rate + (mean - rate) * (-period.as_secs_f32() / over_s).exp();
         (self.recent, self.usual) = (follow(self.recent, RECENT_S), follow(self.usual, USUAL_S));
-        let (is_heavy, high) = (rate >= LEAST_PER_S, SURGE_TIMES * self.usual);
+        let (is_heavy, high) = (rate >= LEAST_PER_S, RISE_TIMES * self.usual);
         self.heavy_for = match is_heavy {
             true => (self.heavy_for + period).min(KNOWN_AFTER + STEADY_AFTER),
             false => self.heavy_for.saturating_sub(period),
         };
         self.high_periods = match rate > high {
-            true => (self.high_periods + 1).min(SURGE_PERIODS),
+            true => (self.high_periods + 1).min(RISE_PERIODS),
             false => self.high_periods.saturating_sub(period.div_duration_f32(PERIOD) as u32),
         };
-        let has_risen = self.high_periods == SURGE_PERIODS && self.recent > high;
-        let is_surge = self.rises.is_surge(now, has_risen && self.heavy_for >= KNOWN_AFTER);
+        let has_risen =
+            self.high_periods == RISE_PERIODS && self.recent > high && self.heavy_for >= KNOWN_AFTER;
+        let began = self.rise.filter(|(_, last)| now < *last + ENDS_AFTER).map_or(now, |(first, _)| first);
+        if has_risen {
+            self.rise = Some((began, now));
+        }
         self.demand = match self.heavy_for {
             _ if !is_heavy => Demand::Slight,
-            _ if is_surge => Demand::Surging,
+            _ if has_risen && now >= began + STEADY_AFTER => Demand::Surging,
+            _ if has_risen => Demand::Rising,
             time if time >= STEADY_AFTER => Demand::Steady,
             _ => Demand::Heavy,
         };
@@ -145,36 +122,29 @@ mod tests {
 
     #[test]
     fn a_step_up_shows_within_40_ms_and_ends_with_its_requests() {
-        let demands = demands(&[(2000, 5), (200, 20), (500, 5)]);
-        assert!(demands[40..200].iter().all(|it| *it == Demand::Surging));
-        assert!(demands[220..].iter().all(|it| *it == Demand::Steady));
+        let demands = demands(&[(2000, 5), (400, 20), (500, 5)]);
+        assert!(demands[40..200].iter().all(|it| *it == Demand::Rising));
+        assert!(demands[240..400].iter().all(|it| *it == Demand::Surging));
+        assert!(demands[420..].iter().all(|it| *it == Demand::Steady));
     }
 
     #[test]
-    fn a_burst_a_stalls_backlog_and_a_start_are_no_surge() {
+    fn a_burst_a_stalls_backlog_and_a_start_are_no_rise() {
         for spans in [
             [(5005, 5), (10, 200), (500, 5)],
             [(5000, 5), (120, 0), (40, 20)],
             [(5000, 0), (1000, 9), (3000, 9)],
         ] {
-            assert!(!demands(&spans).contains(&Demand::Surging), "{spans:?}");
+            assert!(demands(&spans).iter().all(|it| *it < Demand::Rising), "{spans:?}");
         }
     }
 
-    /// P3860.
+    /// P3606 and P3860.
     #[test]
-    fn bursts_that_recur_on_top_of_a_steady_load_are_no_surge() {
+    fn bursts_on_top_of_a_steady_load_are_no_surge() {
         let demands = demands(&[vec![(3000, 2)], [(60, 22), (940, 2)].repeat(20), vec![(300, 22)]].concat());
-        assert!(!demands[1000..20_200].contains(&Demand::Surging));
+        assert!(!demands[..20_200].contains(&Demand::Surging));
         assert_eq!(demands.last(), Some(&Demand::Surging));
-    }
-
-    #[test]
-    fn nor_would_the_first_be() {
-        let demands = demands(&[(3000, 2), (60, 22), (940, 2)]);
-        keybraid_bugs::open_bug("P3606", "for a surge", || {
-            assert!(!demands.contains(&Demand::Surging), "a burst was taken for a surge")
-        });
     }
 
     #[test]

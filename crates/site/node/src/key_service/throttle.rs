@@ -13,7 +13,8 @@ use keybraid_core::NodeId;
 use keybraid_https::Demand;
 use tokio::time::Instant;
 
-/// A call that meets a longer line cannot count on its rekey being in time.
+/// A call that meets a longer queue cannot count on its rekey being in time, and is refused. That brings no bound into
+/// force, since a burst would then lose far more than its excess.
 const TOO_LONG: Duration = Duration::from_millis(110);
 /// In a surge, or soon after an overload, a rekey that meets this much queue in all shows one. With a partner it must show
 /// before callers have met 50 ms of silence, since their second tries would then keep the queue from draining.
@@ -71,6 +72,19 @@ pub(super) struct Queue {
     pub in_line: Duration,
 }
 
+impl Queue {
+    /// Whether the whole way takes that long, and this node is the one to blame.
+    fn has_most_of(&self, Outlook { wait, .. }: Outlook, least: Duration) -> bool {
+        wait >= least && 2 * self.wait >= wait
+    }
+
+    /// The queues after the line count only as demand rises, since a stall can make them too.
+    fn is_too_long(&self, outlook: Outlook) -> bool {
+        outlook.demand >= Demand::Heavy && self.in_line > TOO_LONG
+            || outlook.demand >= Demand::Rising && self.has_most_of(outlook, TOO_LONG)
+    }
+}
+
 /// What a call meets on its whole way.
 #[derive(Clone, Copy)]
 pub(super) struct Outlook {
@@ -98,7 +112,8 @@ impl Throttles {
         for queue in queues {
             let throttle = all.entry(queue.node).or_default();
             throttle.observe(now, queue, outlook);
-            verdict.is_admitted &= claim.is_some_and(|claim| throttle.allows(now, claim));
+            verdict.is_admitted &=
+                claim.is_some_and(|claim| throttle.allows(now, claim)) && !queue.is_too_long(outlook);
             verdict.is_overload |= throttle.is_in_force(now);
         }
         if let Some(claim) = claim.filter(|_| verdict.is_admitted) {
@@ -127,12 +142,11 @@ impl Throttle {
         self.in_force_until.is_some_and(|until| now < until)
     }
 
-    fn will_grow(&self, now: Instant, queue: &Queue, Outlook { demand, wait, has_partner }: Outlook) -> bool {
+    fn will_grow(&self, now: Instant, queue: &Queue, outlook: Outlook) -> bool {
         let may_return = self.may_return_until.is_some_and(|until| now < until);
-        let is_rising = demand >= if may_return { Demand::Steady } else { Demand::Surging };
-        // Only the node that has most of the queue is overloaded.
-        let is_early = wait >= if has_partner { EARLY_WITH_PARTNER } else { EARLY } && 2 * queue.wait >= wait;
-        is_rising && is_early && !self.is_in_force(now) || demand >= Demand::Heavy && queue.in_line > TOO_LONG
+        let is_lasting = outlook.demand >= if may_return { Demand::Steady } else { Demand::Surging };
+        let early = if outlook.has_partner { EARLY_WITH_PARTNER } else { EARLY };
+        is_lasting && queue.has_most_of(outlook, early) && !self.is_in_force(now)
     }
 
     fn observe(&mut self, now: Instant, queue: &Queue, outlook: Outlook) {
@@ -274,6 +288,43 @@ mod tests {
             machine.run(1000, [(SMALL, 20)]).await;
             assert!(machine.longest_ms < 55.0, "{demand:?}: {} ms", machine.longest_ms);
             machine.run(1500, [(SMALL, 5)]).await;
+        }
+    }
+
+    /// P3606.
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_on_top_of_a_steady_load_is_served_in_full() {
+        let mut machine = Machine::default();
+        machine.run(2000, [(SMALL, 2)]).await;
+        machine.demand = Some(Demand::Rising);
+        assert_eq!(machine.run(80, [(SMALL, 22)]).await, [1.0]);
+        machine.demand = None;
+        assert_eq!(machine.run(500, [(SMALL, 2)]).await, [1.0]);
+        assert!(machine.longest_ms > 90.0);
+    }
+
+    /// P4103.
+    #[tokio::test(start_paused = true)]
+    async fn bursts_that_pass_the_longest_queue_lose_only_their_excess() {
+        let mut machine = Machine::default();
+        machine.run(2000, [(SMALL, 2)]).await;
+        for _ in 0..3 {
+            machine.demand = Some(Demand::Rising);
+            let [share] = machine.run(130, [(SMALL, 22)]).await;
+            assert!(share > 0.8 && machine.longest_ms > 110.0, "{share}, {} ms", machine.longest_ms);
+            machine.demand = None;
+            machine.run(50, [(SMALL, 2)]).await;
+            assert_eq!(machine.run(820, [(SMALL, 2)]).await, [1.0]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_a_rise_a_long_queue_after_the_line_refuses_a_call_and_asks_for_no_pause() {
+        let queue = Queue { node: NodeId(0), wait: TOO_LONG, in_line: TOO_LONG / 2 };
+        for (demand, is_admitted) in [(Demand::Steady, true), (Demand::Rising, false)] {
+            let outlook = Outlook { demand, wait: queue.wait, has_partner: true };
+            let verdict = Throttles::default().judge(&[queue], outlook, Some(SMALL));
+            assert_eq!((verdict.is_admitted, verdict.is_overload), (is_admitted, false));
         }
     }
 
