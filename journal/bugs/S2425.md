@@ -4,7 +4,7 @@
 
 **Found by** a model [measuring takeovers with a backlog](../decisions/takeover-with-a-backlog.md).
 
-**Cause.** A restart reads and loads every record before it serves, at about 3 µs a key. The late hand-over came 4 s after a burst of 35,000 keys a second, and was not traced. Cover came back only after 48 s, which is [S3003](S3003.md).
+**Cause.** A restart reads and loads every record before it serves, at about 3 µs a key. Every waiting key is then unpacked at once, so memory peaks too: one run with 410,000 went from 266 MB to 435. The late hand-over came 4 s after a burst of 35,000 keys a second, and was not traced. Cover came back only after 48 s, which is [S3003](S3003.md).
 
 **A fix to try.** Load pages on demand, and store the index of tokens.
 
