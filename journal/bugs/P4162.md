@@ -11,3 +11,11 @@
 **Cause,** by reading. `Ledger::may_expire_at` (`stock/ledger/terms.rs`) puts off the key's end until each keeper has been heard. A retry goes by `Terms::expiry` (`stock/ledger/retries.rs`), so it gets neither that key nor a new one.
 
 **Control.** If the keeper runs, the retry gets new keys within 10 s.
+
+**No code was tried.** `docs/api.md` now states the wait. The refusal is safe, and by reading no small fix is.
+
+| Fix | Why not |
+|---|---|
+| Serve the retry while the key is held | The keeper's first message can end the key a moment later, so its slave would lose what its master has. |
+| Store a few seconds more for the key with each such retry | The wait is bounded by the key's lifetime, so steady retries would keep it for as long as the keeper is down. It needs a bound of its own. |
+| Wait for one keeper only | That one may have missed the rise, which is [L3881](L3881.md) again. |
