@@ -14,6 +14,8 @@ The restarts are of Tidewater in the simulator, at 4 s of 16 after a head start 
 **The last of it.** After 0.2 s, every stock needs a first key and a secret from links that hold nothing. Prices added 2 s to each link's spare key, so all looked alike, traffic crowded the short paths, and detours kept the pools thin for ten seconds.
 A node that has just started now adds 0.15 s. With [lots that follow the links' levels](../decisions/lots-and-bulk.md), Tidewater's 631 misses became none.
 
+That held on the script's seed, but other seeds still missed thousands until [P4080](P4080.md) was fixed.
+
 **What each part gains** in that case: young stocks alone left 194 missed of 1,145 refused, and credit alone 819 of 1,457. No floors at all left 247 of 1,150, and free detours 968.
 The best setting missed 43, with credit around rationed links too, but that costs overloads dearly ([P16](P16.md)).
 

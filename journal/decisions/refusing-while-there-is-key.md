@@ -84,15 +84,41 @@ On six fresh seeds, the scenarios of P2790 and P2792 to P2796 all held, and P279
 So the aims of 99% for quiet pairs and 60% of a share for every flow are met at a bottleneck, and **missed in an overload of a whole network**. The aim of no refusal from 5 s after a rush is missed too.
 On the networks that chose the rules, quiet pairs lost only 1% to 3%, but normal refusals from 5 s after a rush were up to twice as many as before.
 
-These figures had stocks under half of the ration borrowing half of what slight ones may. With that, the shortened `shortage` gave its worst pair 79% of a share, where its test needs 80%. So they now borrow three tenths, which gives 85%.
-That is one run each, and eight settings gave 71% to 85% with no clear trend. **So this case is probably less fair than before, when it had about 90%, and the cause was not found.**
-Tidewater's run at 97.3% of the bound was not repeated with these rules.
+These figures are from before the mends of [two regressions](#two-regressions).
 
 ## What stands in the way
 
 Prices swing the load of a link between a tenth and three times its inflow, over 15 to 25 s, and its ration by a factor of ten. That is harmless with 10 s of key in hand, but a link leaves a rush with 1 to 3 s.
 The same swings give long paths the tightest ration of the moment ([P3640](../bugs/P3640.md)). Ending them needs prices that are steady in a shortage, and [earlier attempts](explicit-ration.md) at that cost thin networks more than they gained.
 
-## The last tuning
+## Two regressions
 
-With `light_share` at 0.3, [P6](../bugs/P6.md)'s restart of every node missed 2,720 rekeys on its own seed, and none on three others. So that is 0.5 again, and `eased_part` is 0.5 in place of 0.7, which also passed the local shortage. Neither effect is traced, and the figures above are from before this.
+With these rules the shortened `shortage` gave its worst pair 79% of a share, where its test needs 80%. Lowering `light_share` to 0.3 passed that, but made [P6](../bugs/P6.md)'s script miss 2,720 rekeys. Lowering `eased_part` to 0.5 passed both.
+Each had only redrawn a seed, and both values are back. The causes were [P4080](../bugs/P4080.md), where links that were only low began to ration, and [P4081](../bugs/P4081.md), where a ration was lifted in the middle of a shortage.
+
+| The test's shortage, on seeds 1 to 4 | Worst share, % | Delivered, % of the bound | Missed |
+|---|---|---|---|
+| `bc15efe4`, before these rules | 87, 85, 85, 86 | 93 to 94 | 0; 1,180; 944; 731 |
+| With P4080's fix, and a ration that is never forgotten | 84, 87, 86, 87 | 95 to 96 | 0; 539; 332; 0 |
+| **With both fixes** | 80, 86, 86, 86 | 96 to 97 | 0; 121; 0; 0 |
+
+So the "about 90%" of before was wrong: it was 86%. Seed 1 is the test's, and passes narrowly.
+
+That case takes two minutes, so the options were compared with only the busiest site's traffic, and on [P2791](../bugs/P2791.md)'s rush. The rush's test allows 80.
+
+| How a link forgets its ration | Worst share, % | Refused from 15 s after the rush, on eight seeds |
+|---|---|---|
+| `bc15efe4` | 79, 81 | 382 |
+| Over 2 s | 76, 81 | 44 |
+| The same, with `eased_part` at 0.5 | 83, 79, 79, 83 | 30 |
+| Never | 88, 87 | 225 |
+| Over 2 s, while it is asked for under 1.2 times its inflow, with an early form of P4080's fix | 86, 78, 82, 88 | 26, without that fix |
+| Over 10 s | 85, 79, 84, 85 | |
+| **Over 10 s, with P4080's fix** | 82, 82, 83, 82, 83, 84, 79, 83 | 15, and 52 on the test's seeds |
+| That, while it is asked for under its inflow | | 282 on the test's seeds |
+
+Forgetting also erases the price that makes the rations of a cut agree. That probably explains what is left on seed 1, where the same flows get less throughout. Keeping that price was not tried.
+
+**The cascade** was P4080 too, but for what it missed already. On ten seeds, `bc15efe4` missed 774, these rules 1,029, and with both fixes 755. Two seeds have nearly all of those, as a corner's link is slowed and its others run dry with 10% to spare.
+
+Undoing all these rules was turned down, since with both fixes they do as well as before or better in each of these cases, but for one seed's worst share.

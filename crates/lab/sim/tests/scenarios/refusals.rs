@@ -20,30 +20,34 @@ fn run(scenario: &Scenario) -> Report {
 }
 
 struct Rekey {
+    seed: u64,
     due_s: f64,
     pair: u32,
     sites: [String; 2],
+    is_normal: bool,
     is_served: bool,
 }
 
-fn normal_rekeys(scenario: &Scenario) -> (Report, Vec<Rekey>) {
+fn rekeys(scenario: &Scenario) -> Vec<Rekey> {
     let history = tempfile::NamedTempFile::new().unwrap();
     let settings = Settings { history: Some(history.path().into()), ..Settings::default() };
     let report = simulate(scenario, settings, |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
     let text = std::fs::read_to_string(history.path()).unwrap();
-    let rekeys = text.lines().skip(1).filter_map(|line| {
+    let rekeys = text.lines().skip(1).map(|line| {
         let [due_s, pair, from, to, class, outcome, ..] = Vec::from_iter(line.split(','))[..] else {
             panic!("{line}")
         };
-        (class == "normal").then(|| Rekey {
+        Rekey {
+            seed: scenario.seed,
             due_s: due_s.parse().unwrap(),
             pair: pair.parse().unwrap(),
             sites: [from.into(), to.into()],
+            is_normal: class == "normal",
             is_served: outcome == "served",
-        })
+        }
     });
-    (report, rekeys.collect())
+    rekeys.collect()
 }
 
 /// On the scenario's seed and those that follow it. Any change of timing redraws one run's count.
@@ -51,7 +55,7 @@ fn unserved_on_seeds(scenario: &Scenario, seeds: u64) -> Vec<Rekey> {
     std::thread::scope(|threads| {
         let runs = Vec::from_iter(
             (scenario.seed..scenario.seed + seeds)
-                .map(|seed| threads.spawn(move || normal_rekeys(&Scenario { seed, ..scenario.clone() }).1)),
+                .map(|seed| threads.spawn(move || rekeys(&Scenario { seed, ..scenario.clone() }))),
         );
         runs.into_iter().flat_map(|run| run.join().unwrap()).filter(|it| !it.is_served).collect()
     })
@@ -60,9 +64,10 @@ fn unserved_on_seeds(scenario: &Scenario, seeds: u64) -> Vec<Rekey> {
 /// P2790.
 #[test]
 fn beside_critical_pairs_those_that_ask_for_under_half_of_a_share_are_served() {
-    let (report, rekeys) = normal_rekeys(&load("quiet-pairs"));
+    let (normal, critical): (Vec<_>, Vec<_>) =
+        rekeys(&load("quiet-pairs")).into_iter().partition(|it| it.is_normal);
     let mut stocks = BTreeMap::<_, [u32; 2]>::new();
-    for Rekey { sites, is_served, .. } in rekeys.into_iter().filter(|it| it.due_s >= 30.0) {
+    for Rekey { sites, is_served, .. } in normal.into_iter().filter(|it| it.due_s >= 30.0) {
         let [asked, served] = stocks.entry(sites).or_default();
         (*asked, *served) = (*asked + 1, *served + u32::from(is_served));
     }
@@ -72,7 +77,8 @@ fn beside_critical_pairs_those_that_ask_for_under_half_of_a_share_are_served() {
     let quiet = stocks.values().filter(|[asked, _]| 2 * asked < greedy[greedy.len() / 2]);
     let [asked, served] = quiet.fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
     assert!(asked > 500 && 100 * served >= 99 * asked, "{served} of {asked}");
-    assert!(report.refused.iter().all(|it| it.priority == Priority::Normal), "{report}");
+    let unserved = critical.iter().filter(|it| !it.is_served).count();
+    assert!(critical.len() > 500 && unserved == 0, "{unserved} of {} critical rekeys", critical.len());
 }
 
 /// P2791. The rush ends at 70 s.
@@ -96,9 +102,12 @@ fn bulk_takes_a_longer_path_whose_key_nobody_wants() {
 /// P2793. The six modest pairs come first.
 #[test]
 fn modest_pairs_with_large_keys_are_served_in_a_shortage() {
-    let unserved = unserved_on_seeds(&load("large-keys"), 5);
-    let refused = unserved.iter().filter(|it| it.pair < 6 && it.due_s >= 30.0).count();
-    assert!(refused <= 5, "{refused} are refused in five runs");
+    let scenario = load("large-keys");
+    let unserved = unserved_on_seeds(&scenario, 5);
+    let seeds =
+        Vec::from_iter(unserved.iter().filter(|it| it.pair < 6 && it.due_s >= 30.0).map(|it| it.seed));
+    let on_the_first = seeds.iter().filter(|seed| **seed == scenario.seed).count();
+    assert!(seeds.len() <= 5 && on_the_first <= 1, "one is refused on each of the seeds {seeds:?}");
 }
 
 /// P2795.

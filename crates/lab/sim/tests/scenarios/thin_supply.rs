@@ -23,6 +23,25 @@ fn links_that_hold_two_seconds_of_key_refuse_next_to_nothing() {
     assert!(report.violations.is_empty() && report.rekeys.served + 10 > report.rekeys.asked, "{report}");
 }
 
+/// P4080. The links start empty, and stay low for ten seconds. Those that rationed for that alone refused 6,000 rekeys.
+#[test]
+fn links_that_are_low_but_refuse_nobody_start_no_ration() {
+    let steady = Scenario::load("steady").unwrap();
+    let kills = steady
+        .network
+        .nodes
+        .iter()
+        .map(|node| format!("{{ at_s = 0.5, kind = 'node-kill', node = '{}', for_s = 0.2 }}", node.name));
+    let text = format!(
+        "base = 'steady'\nseed = 7\nhead_start_s = 3\nduration_s = 14\nfault = [{}]",
+        Vec::from_iter(kills).join(", ")
+    );
+    let report = simulate(&Scenario::parse(&text, "restart.toml").unwrap(), Settings::default(), |_| {})
+        .unwrap()
+        .report;
+    assert!(report.violations.is_empty() && report.rekeys.missed < report.rekeys.asked / 100, "{report}");
+}
+
 /// With no credit, 3% are refused.
 #[test]
 fn a_link_that_waits_for_its_next_burst_is_gone_around() {

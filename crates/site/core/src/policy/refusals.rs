@@ -24,6 +24,9 @@ pub(super) struct Refusals {
     /// The same for bulk.
     bulk_booked: Fading<10>,
     bulk_refused: Fading<10>,
+    /// And for all classes together.
+    all_booked: Fading<2>,
+    all_refused: Fading<2>,
     /// The sizes of the bookings of stocks that are being refused, and their squares.
     sizes: Fading<10>,
     squares: Fading<10>,
@@ -32,6 +35,8 @@ pub(super) struct Refusals {
 impl Refusals {
     pub fn on_booking(&mut self, now: Micros, booking: &Booking) {
         let refused = booking.bytes.saturating_mul(booking.refused_percent.into());
+        self.all_booked.add(now, booking.bytes);
+        self.all_refused.add(now, refused);
         match booking.claim {
             Claim::Share { priority: Priority::Normal, .. } => {
                 self.bookings.add(now, 1);
@@ -59,6 +64,12 @@ impl Refusals {
     /// How much of what its normal stocks are asked for is being refused.
     pub fn percent(&self, now: Micros) -> f32 {
         (self.refused.total(now) / self.booked.total(now).max(1.0)) as f32
+    }
+
+    /// Whether normal stocks have lately booked, and the stocks of all classes together are seldom refused.
+    pub fn are_few(&self, tuning: &Tuning, now: Micros) -> bool {
+        self.booked.total(now) >= 1.0
+            && self.all_refused.total(now) < f64::from(tuning.dry_percent) * self.all_booked.total(now)
     }
 
     /// Whether bulk would take whatever the link had, and no shortage of normal stocks explains that.
