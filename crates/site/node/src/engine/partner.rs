@@ -62,6 +62,11 @@ impl Partner {
         self.known().connected_at = Some(now);
     }
 
+    /// The loss of one of two connections counts as a new one, and callers heed the news of a return only once.
+    pub(super) fn on_disconnected(&self) {
+        self.known().connected_at = None;
+    }
+
     /// Whether this machine serves in place of a silent partner. A standby waits to see, since a partner that has only
     /// stalled still has its calls, and passing them on again would double its backlog.
     pub async fn is_replaced(&self) -> bool {
@@ -144,6 +149,8 @@ mod tests {
         assert_eq!(partner.hint(now, || 200), Some((DIAL_PARTNER_WITHIN_MS, 600)));
         assert_eq!([1, 2, 4, 32].map(|cores| dial_within_ms(2000, cores)), [6000, 3000, 1500, 1000]);
         assert_eq!(partner.hint(now + RETURN_IS_NEWS_FOR, || 2000), None);
+        partner.on_disconnected();
+        assert_eq!(partner.hint(now, || 2000), None);
         partner.on_own_role(Role::Standby);
         assert_eq!(partner.hint(now, || 2000), Some((PASSED_ON, 1)));
     }
