@@ -8,7 +8,7 @@ No key was lost. The judge was older than [the heir](S2417.md).
 
 **Cause.** Such a key needs no bind, so an heir may lack it by design. It has the deed from its recorder, and the keepers send back the pads. In the seed's trace the heir starts at 6.265 s and stores the unwrapped keys at 6.288 s, with its partner still dead. The check ended the run at the start.
 
-**Fix.** The judge now lets a machine start without a waiting key only if the last view named it as heir, and both applications are at its node. The key must then be on that machine's own disk within half a second, which is before its partner returns. The slave must still collect it. Every other start is judged as before.
+**Fix.** The judge now lets a machine start without a waiting key only if the last view named it as heir, and both applications are at its node. The key must then be on that machine's own disk at the first check after half a second, so within one, which is before its partner returns. The slave must still collect it. Every other start is judged as before.
 The seeds with stalls under load used to skip this check if they had such a pair, and no longer do.
 
 **Cost.** None. The product is unchanged.

@@ -21,4 +21,5 @@ It showed in every run that had the kernel's limit and these reserves, one of th
 **Cost.** If the active machine dies in silence during a copy, its partner says `catching-up` for 5 s, and ignores a `take-over` meanwhile. Its calls are refused as promptly as before.
 
 **Test.** `a_copy_ends_although_each_part_is_slow_to_come`, in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, was seen to fail without the fix. The simulated line has no queue to overflow, so it runs at 2 Mbit/s.
-No build could have passed that test's first form: its reserves grew by 6 Mbit/s, and what they already held takes the line 36 s, where it allowed 30. It now stops the devices, and allows 60 s.
+No build could have passed that test's first form: its reserves grew by 6 Mbit/s, and what they already held takes the line 36 s, where it allowed 30. It now stops the devices, and allows 60 s. `so_it_does_while_the_links_make_key` has thinner links that go on, and the old 30 s. It too was seen to fail without the fix.
+The first script, with the kernel's 10 Mbit/s, held in its one run on real processes. That build waited 2 s.

@@ -277,3 +277,17 @@ fn a_copy_ends_although_each_part_is_slow_to_come() {
     net.within(60 * SECOND, |net| net.status(A).machine.covered);
     println!("the copy took {} ms", (net.now() - began) / MS);
 }
+
+#[test]
+fn so_it_does_while_the_links_make_key() {
+    let mut net = Net::cold_on(&Vec::from_iter(THREE_PATHS.iter().map(|&(a, b)| (a, b, 100.0))));
+    net.world().add_standby(A);
+    net.wait(60 * SECOND);
+    let standby = net.begin(kill(A, DiskFate::Empty, false).at(Which::Standby));
+    net.wait(SECOND);
+    net.end(standby);
+    let thin = Conditions { mbit_s: Some(2.0), ..Conditions::default() };
+    net.begin(Fault::Line(thin.at(Place::Interface(A, Target::Standby))));
+    let standby = net.world().resolve(A, Which::Standby);
+    net.within(30 * SECOND, |net| machine(net, standby).role == Role::Standby);
+}
