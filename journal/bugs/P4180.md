@@ -1,7 +1,5 @@
 # P4180: an heir that was paused issues keys for a far node that has long been down
 
-**Known issue.** The standby must be paused when its partner dies, while the slave's node is down too. The keys are not lost, but cannot be collected until that node is back.
-
 **Found by** a model testing the fix of [P3726](P3726.md), on fc8ef192. Release 0.5.0 has it too.
 
 **Promise broken.** KEY26: no key is issued more than 3 s after the slave's node has failed.
@@ -10,8 +8,8 @@
 
 **Expected** `peer_unreachable`. **Got** keys for over a second after it woke, at round trips of 20 and 200 ms. A pause of 6 s gave the same. **Control:** it holds if the standby is not paused.
 
-**Cause,** by reading. `Following::on_lead` pairs the time at which a lead was sent with the time at which it is read, and `HeardSilences::trusted_until` takes those for one instant. A lead that has waited in the socket so extends the trust by the length of the pause.
+**Cause.** `Following::on_lead` took the time at which a lead was sent and the time at which it was read for one instant. A lead that had waited in the socket so extended the trust by the length of the pause.
 
-**A fix to try.** Subtract the lead's delay, which `on_lead` already works out.
+**Fix.** The lead's delay is subtracted. It costs nothing.
 
-**Test.** `bugs/cases/p4180_paused_heir_trusts_a_dead_node.py`, expected to fail.
+**Test.** `nor_does_a_beat_that_has_waited_through_the_heirs_pause` in `crates/lab/sim/tests/scripted/distance/inherited.rs` was seen to fail without the fix.

@@ -77,6 +77,25 @@ fn a_change_of_machines_does_not_renew_the_trust_in_a_silent_destination() {
     }
 }
 
+/// P4180.
+#[test]
+fn nor_does_a_beat_that_has_waited_through_the_heirs_pause() {
+    let (mut net, pair) = cities(130);
+    net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    net.rekey_for(3 * SECOND, &pair);
+    net.begin(Fault::Pause(EAST));
+    let pause = net.begin(Fault::Pause(WEST).at(Which::Standby));
+    net.wait(25 * MILLISECOND);
+    net.begin(Fault::Kill(WEST, Crash::default()).at(Which::Active));
+    net.wait(6 * SECOND);
+    net.end(pause);
+    for _ in 0..15 {
+        assert!(net.try_ask(&pair).is_none_or(|reply| reply.is_err()));
+        net.wait(200 * MILLISECOND);
+    }
+    assert!(net.status(WEST).machine.is_alone, "it has not taken over");
+}
+
 /// L2850.
 #[test]
 fn a_key_has_its_whole_lifetime_after_a_change_of_machines_during_a_cut() {

@@ -88,6 +88,30 @@ fn so_it_does_if_the_stock_was_far_for_a_while() {
     assert_first_key_after_six_round_trips(&mut net, &pair);
 }
 
+/// P4181. The pair is still a regular, and the heir knows no round trip.
+#[test]
+fn a_hand_over_does_not_renew_the_trust_in_a_silent_destination_that_was_far() {
+    let (mut net, other) = near_stock();
+    let pair = Pair::new(1, A, B);
+    let line = Conditions { round_trip_ms: 40.0, ..Conditions::default() };
+    let lines = net.begin(Fault::Line(line.at(Place::Sites(vec![B]))));
+    for _ in 0..70 {
+        _ = (net.try_rekey(&pair), net.try_rekey(&other));
+        net.wait(SECOND);
+    }
+    net.end(lines);
+    rekey_closely(&mut net, 5 * SECOND, &[&other]);
+    net.begin(Fault::Pause(B));
+    net.wait(4 * SECOND);
+    let heir = net.world().resolve(A, Which::Standby);
+    net.world().hand_over(A);
+    for _ in 0..10 {
+        assert!(net.try_ask(&pair).is_none_or(|reply| reply.is_err()));
+        net.wait(100 * MS);
+    }
+    assert_eq!(machine(&mut net, heir).role, Role::Active);
+}
+
 #[test]
 fn a_burst_that_reaches_the_earmarked_keys_waits_for_their_release_and_the_next_does_not() {
     let (mut net, pair) = near_stock();
