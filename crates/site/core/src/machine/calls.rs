@@ -18,8 +18,12 @@ use crate::{
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
 const DEADLINE: Micros = 192 * MILLISECOND;
+/// A refusal may be so much later, and still be in time.
+const SPARE: Micros = 8 * MILLISECOND;
 /// A slave's key is spent already, so a starved machine answers it late rather than refuse it. Callers give up after a second.
 const STARVED_SLAVES_DEADLINE: Micros = 900 * MILLISECOND;
+/// What a record adds to the turns in which the site's two machines store it.
+const STORING_TAKES: Micros = 4;
 /// A node that has served for this long since it was told that a reply was read has stored that.
 const STORED_WITHIN: Micros = 2 * SECOND;
 
@@ -108,7 +112,9 @@ impl Calls {
     }
 
     /// `is_hopeless` refuses every call, so that its application can try the other machine.
-    pub fn refuse_overdue(&mut self, port: &mut Port, is_hopeless: bool) {
+    /// The machine is about to store a `backlog` of so many records in one turn, during which it could refuse none.
+    pub fn refuse_overdue(&mut self, port: &mut Port, is_hopeless: bool, backlog: usize) {
+        let long_turn = (backlog as Micros * STORING_TAKES).saturating_sub(SPARE);
         let is_starved = !is_hopeless && port.lateness.round_trip() >= STARVED_SLACK;
         while is_starved
             && let after = self.spared_to.map_or(Unbounded, Excluded)
@@ -123,7 +129,7 @@ impl Calls {
         let on_time_since = if is_starved { port.stalled_at } else { 0 };
         while let Some(&(came, id)) = self.oldest_first.first()
             && let deadline = (came.max(on_time_since) + DEADLINE).min(came + STARVED_SLAVES_DEADLINE)
-            && (is_hopeless || port.reached(deadline))
+            && (is_hopeless || port.reached(deadline.saturating_sub(long_turn)))
         {
             self.refuse(port, id, Refusal::CatchingUp);
         }

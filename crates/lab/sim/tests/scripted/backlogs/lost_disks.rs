@@ -126,3 +126,30 @@ fn before_finalise_a_site_serves_only_once_it_has_every_deed() {
     net.within(60 * SECOND, |net| net.try_ask(&Pair::new(1, A, B)).is_some_and(|reply| reply.is_ok()));
     assert!(!net.status(A).machine.awaits_admission, "it serves from a disk that lacks deeds");
 }
+
+/// P3592. The world fails a machine that answers late. Some call's time is up in every long turn, and each line puts the
+/// turn that stores the deeds at another moment.
+#[test]
+fn a_site_with_a_standby_refuses_in_time_although_it_stores_a_backlogs_deeds_in_one_turn() {
+    let mut net = rich();
+    net.world().add_standby(A);
+    net.world().reconfigure(A, |config| config.limits.quota_keys = 1 << 20);
+    net.wait(2 * SECOND);
+    for token in 1..=200 {
+        net.ask(&call(token)).unwrap();
+        net.wait(25 * MILLISECOND);
+        net.sent.clear();
+    }
+    for round_trip_ms in [0.5, 1.0, 2.0, 4.0, 6.0, 9.0] {
+        net.wait(5 * SECOND);
+        let conditions = Conditions { round_trip_ms, ..Conditions::default() };
+        let line = net.begin(Fault::Line(conditions.at(Place::Sites(vec![A]))));
+        net.restart(&[A], DiskFate::Empty);
+        for _ in 0..250 {
+            net.begin_asking(&Pair::new(1, A, B));
+            net.wait(2 * MILLISECOND);
+        }
+        net.end(line);
+        net.sent.clear();
+    }
+}
