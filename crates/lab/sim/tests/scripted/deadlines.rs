@@ -73,13 +73,12 @@ fn slowest_answer_after_a_restart(batches: u8) -> Micros {
     slowest
 }
 
+/// P1265.
 #[test]
-fn a_restarted_node_with_many_deeds_would_refuse_in_time() {
+fn a_restarted_node_with_many_deeds_refuses_in_time() {
     assert!(slowest_answer_after_a_restart(1) <= DEADLINE);
     let slowest = slowest_answer_after_a_restart(200);
-    keybraid_bugs::open_bug("P1265", "µs to answer", || {
-        assert!(slowest <= DEADLINE, "it took {slowest} µs to answer")
-    });
+    assert!(slowest <= DEADLINE, "it took {slowest} µs to answer");
 }
 
 /// A site's two machines share a core, which each has in turn.
