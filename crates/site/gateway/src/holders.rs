@@ -2,16 +2,17 @@
 //! back: the run that was sent a key can give it out, and a key is void or unknown only on the word of all.
 
 use std::collections::HashMap;
+use std::future::pending;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use keybraid_types::Secret;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use crate::book::{Change, Entry, Fate, Row};
 use crate::errand::{Answers, Task};
-use crate::import::in_errands;
+use crate::import::{GRACE, in_errands};
 use crate::planted::{self, Bug};
 use crate::{Failure, Gateway, Machine, Pair, Route};
 
@@ -76,18 +77,31 @@ impl Gateway {
     /// At the slave's node: the entries for these IDs, in their order. Collect their pads, and then [`open`](Self::open) them.
     pub async fn look_up(&self, route: &Route, ids: &[Uuid]) -> Result<Vec<Entry>, Failure> {
         let try_claim = || self.claim(route, ids, !planted::has(Bug::ClaimFirst));
-        match try_claim().await {
-            Err(Failure::NotFound) if self.recall_claims(route, ids).await? => try_claim().await,
-            outcome => outcome,
-        }
+        let outcome = try_claim().await;
+        let has_missed_claim = match &outcome {
+            // A void may have come to this book before it heard of a claim.
+            Err(Failure::NotFound) => self.recall_claims(route, ids, pending()).await?,
+            // A twin's pad may have been claimed while this machine was out of reach. The reply is marked in any case.
+            Ok(entries) if entries.iter().any(|it| it.has_twin) && self.has_caught_up(route) => {
+                self.recall_claims(route, ids, sleep(GRACE)).await?
+            }
+            _ => false,
+        };
+        if has_missed_claim { try_claim().await } else { outcome }
     }
 
-    /// A void may have come to this book before it heard of a claim. Returns whether another book has any.
-    async fn recall_claims(&self, route: &Route, ids: &[Uuid]) -> Result<bool, Failure> {
+    /// Returns whether another book has any, of those that answer before `patience` ends.
+    async fn recall_claims(
+        &self,
+        route: &Route,
+        ids: &[Uuid],
+        patience: impl Future<Output = ()>,
+    ) -> Result<bool, Failure> {
         let others = route.holders().chain(&route.former).filter(|machine| !machine.is_this_one);
         let answers =
             self.ask_each(&Vec::from_iter(others.cloned()), route, &Task::Book(Change::Look(ids.to_vec())));
-        let reports = answers.collect::<Vec<_>>().await.into_iter().filter_map(|(_, report)| report.ok());
+        let answers: Vec<_> = answers.take_until(patience).collect().await;
+        let reports = answers.into_iter().filter_map(|(_, report)| report.ok());
         let rows = reports.flat_map(|report| report.rows);
         let claimed = Vec::from_iter(rows.filter(|row| row.fate == Fate::Claimed && row.entry.is_some()));
         if claimed.is_empty() {

@@ -3,11 +3,12 @@
 use keybraid_bugs::open_bug;
 use tokio::time::sleep;
 
-use super::applications::dec_keys;
+use super::applications::{collect, dec_keys};
 use super::repeats::has_no_standby;
 use super::stranger::{new_key, pair, send};
 use super::world::{World, ms};
 use super::{SETTLING, where_first};
+use crate::Pair;
 use crate::messages::Status::Relayed;
 
 /// K2404.
@@ -22,15 +23,48 @@ fn so_it_does_if_its_slave_lives_at_the_gateway() {
     leaves_under_one_token_at("gate");
 }
 
+/// K4160.
+#[test]
+fn and_if_a_machine_was_out_of_reach_as_it_was_read() {
+    for home in ["city", "gate"] {
+        where_first(has_standbys, async |world| {
+            let pair = settle_alice_at(world, home).await;
+            let keys = Vec::from_iter((1..=30).map(|number| [new_key(number)]));
+            for keys in &keys {
+                tokio::join!(send(world, 0, &pair, keys), send(world, 1, &pair, keys));
+            }
+            let away = format!("{home}.standby");
+            world.regroup(0, &away, |it| it.is_cut = true);
+            sleep(SETTLING).await;
+            for [(id, _)] in &keys {
+                collect(world, 0, &pair, &[*id], Some(0)).await.unwrap();
+            }
+            sleep(SETTLING).await;
+            world.regroup(0, &away, |it| it.is_cut = false);
+            sleep(SETTLING).await;
+            for ([(id, _)], token) in keys.iter().flat_map(|it| (1..6).map(move |token| (it, token))) {
+                let is_served = dec_keys(world, 0, &pair, &[*id], Some(token)).await.is_ok();
+                assert!(!is_served, "a second token got the key at {home}");
+            }
+        });
+    }
+}
+
+fn has_standbys(world: &World) -> bool {
+    ["gate", "city"].iter().all(|node| world.network(0).machines(node, "").len() == 2)
+}
+
+async fn settle_alice_at(world: &World, home: &'static str) -> Pair {
+    if world.network(0).home("alice") != home {
+        world.amend(0, |network| network.homes.get_mut("alice").unwrap().push(home));
+    }
+    sleep(SETTLING).await;
+    pair("alice")
+}
+
 fn leaves_under_one_token_at(home: &'static str) {
-    let has_standbys =
-        |world: &World| ["gate", "city"].iter().all(|node| world.network(0).machines(node, "").len() == 2);
     where_first(has_standbys, async |world| {
-        if world.network(0).home("alice") != home {
-            world.amend(0, |network| network.homes.get_mut("alice").unwrap().push(home));
-        }
-        sleep(SETTLING).await;
-        let (pair, mut twice) = (pair("alice"), 0);
+        let (pair, mut twice) = (settle_alice_at(world, home).await, 0);
         for number in 1..=100 {
             let keys = [new_key(number)];
             tokio::join!(send(world, 0, &pair, &keys), send(world, 1, &pair, &keys));
