@@ -25,4 +25,4 @@ At first a call gave up its room after 80 ms instead, which was 10 ms less than 
 **The last cause.** On a busy host even 2 MiB takes too long: with the node stopped for 19 ms in every 20, 2 to 4 of 60 critical rekeys missed within the first four bursts. [P410](P410.md)'s fix ended that, and has the cost. None missed in 18 bursts, where the build before missed 3 in its first.
 
 **Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` and `calls_that_wait_for_a_hung_node_…` in `crates/site/node/src/key_service/large.rs`.
-The [script](../../bugs/cases/p4_large_calls.py) with a hung node fails without its fix. [Another](../../bugs/cases/p4_bursts_of_large_calls.py) has the 18 bursts on a busy host, and allows the critical pair no miss unless the host took a core. The build before P410's fix missed in three of them.
+The [script](../../bugs/cases/p4_large_calls.py) with a hung node fails without its fix. [A measurement](../measurements/bursts_of_large_calls.py) has the 18 bursts on a busy host, and allows the critical pair no miss unless the host took a core. The build before P410's fix missed in three of them. CI does not run it: its slowest rekey takes about 150 ms, so a host that is 30% slower would fail it.

@@ -146,6 +146,8 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K4042](K4042.md) (**open**): after an old disk, a key within a site can take the lifetime of its keepers' older keys
 - [K4120](K4120.md): after an old disk, a key within a site took the longest lifetime of any other pair's
 - [K4140](K4140.md): a peer's key still leaves under two tokens, if its slave lives at the gateway
+- [K4143](K4143.md) (**open**): a single-path key still loses its mark after K2407's two bad disks, if the slave's node is the source's recorder
+- [K4160](K4160.md): a peer's key can leave under two tokens, if a machine was out of reach as it was read
 
 ## Saved data is lost
 
@@ -755,7 +757,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W2891](W2891.md): a forecast can say that a site's key holds while its pair is refused for want of key
 - [W2892](W2892.md): after a machine is killed, `report` can count too few keys, and state no doubt
 - [W2893](W2893.md): the timeline said that nothing was on record when filtered by `alice->bob`
-- [W2894](W2894.md) (**open**): after each takeover, more keys count as uncollected although every key was collected
+- [W2894](W2894.md): after each takeover, more keys count as uncollected although every key was collected
 - [W2895](W2895.md): the timeline's rows were out of order after a takeover
 - [W2896](W2896.md): after the takeover that it had advised, the dashboard said to find who had restored the disk
 - [W2897](W2897.md): the dashboard cut off long advice and showed backticks, and a report was too wide for a phone
@@ -788,6 +790,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W3880](W3880.md): before `finalise`, a retry gets new keys if release 0.5.0 succeeds a site that was still fetching its deeds
 - [W4020](W4020.md): a refused `hand-over` blames the witnesses where the standby is too slow
 - [W4060](W4060.md): a site that has lost its quorum names no silent witness if their standbys answer
+- [W4141](W4141.md): across a gateway, a late retry for several keys can get a final 400
 
 ## Replies that are lost
 
@@ -1067,6 +1070,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [S3784](S3784.md): a link stays dry for hours if its far device drops a backlog and stops serving its status
 - [S3820](S3820.md): a site that loses its witnesses during a stall of its standby serves nobody, although both machines run
 - [S3861](S3861.md): a restart keeps a link dry for hours, if its far device answers 503 for a dropped backlog
+- [S4044](S4044.md): a restart gave each waiting key its own copy of its pair's names
 - [S4100](S4100.md) (**open**): a site that loses its witnesses just after its standby serves nobody, although the standby has restarted
 - [S4101](S4101.md): a link stayed dry for good, if its far device answers 503 for dropped keys and its near one is slow
 
@@ -1151,7 +1155,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P530](P530.md) (**open**): a gateway refuses calls once syncs take over 20 ms
 - [P531](P531.md) (**open**): slow disks and lossy lines get some calls refused
 - [P550](P550.md): at 97.5% of the bound, up to 0.17% of rekeys are missed
-- [P560](P560.md) (**open**): a restart with a backlog can make refusals 40 ms late
+- [P560](P560.md): a restart with a backlog can make refusals 40 ms late
 - [P561](P561.md): a call is refused early when both of its sites change machine
 - [P667](P667.md): when one of a gateway's two machines stops, every pair misses a rekey
 - [P678](P678.md): on a 50 ms line to its gateway, a pair misses a rekey every minute
@@ -1176,7 +1180,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1223](P1223.md): one short pause has batches refused for ten seconds
 - [P1224](P1224.md): a far pair that rekeys every ten minutes is refused
 - [P1226](P1226.md): a call over the quota waits, and is told `overloaded`
-- [P1265](P1265.md) (**open**): a restarted node's first turn can make a refusal late
+- [P1265](P1265.md): a restarted node's first turn can make a refusal late
 - [P1295](P1295.md): a void for a restricted pair is refused for good, and its key lives on
 - [P1330](P1330.md): a pause is taken for a flood of handshakes
 - [P1331](P1331.md) (**open**): a site with a far recorder refuses each new token for a key within the site once
@@ -1244,14 +1248,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3572](P3572.md): a standby refuses a caller that knows no other machine
 - [P3590](P3590.md): on slow disks, a rekey can be missed just after both of its sites hand over
 - [P3591](P3591.md): a node that is catching up over a lossy line can refuse a few milliseconds late
-- [P3592](P3592.md) (**open**): after many faults, a machine can answer a few milliseconds late
+- [P3592](P3592.md): a site with a standby can refuse late while it stores the deeds of a backlog
 - [P3600](P3600.md): callers that dial for each call hang at a door that has fewer than 400 waiting
 - [P3601](P3601.md): critical rekeys are late in the first moments of an overload
 - [P3602](P3602.md): an overload that has asked for pauses returns again and again
 - [P3603](P3603.md): on a full host, callers that dial for each call are all served late
 - [P3604](P3604.md) (**open**): where syncs take most of a call's time, even one large call at a time makes critical ones late
-- [P3605](P3605.md) (**open**): a small flood of handshakes that begins from nothing leaves its first callers in silence
-- [P3606](P3606.md) (**open**): a lone burst on top of a steady load can be shed although it would drain
+- [P3605](P3605.md) (**open**): a small flood of handshakes leaves its first callers in silence
+- [P3606](P3606.md): a lone burst on top of a steady load can be shed although it would drain
 - [P3640](P3640.md) (**open**): in a deep overload of a whole network, some flows get far less than their fair share
 - [P3641](P3641.md) (**open**): on links that hold 20 s of key, some bulk is refused at 90% of the bound as critical traffic starts
 - [P3680](P3680.md) (**open**): the Java client refuses some rare certificates that the Rust one takes
@@ -1262,6 +1266,14 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3860](P3860.md): pairs that ask on one tick, beside a steady load, are shed as a surge
 - [P3863](P3863.md): one slow burst of 300 connections at a starved node is taken for a flood
 - [P3900](P3900.md): beside release 0.5.0, a call waited a second for a question that had no answer
+- [P4021](P4021.md) (**open**): a standby can answer a few milliseconds late as a large copy ends
+- [P4080](P4080.md): links that are only low start a ration, and so make a shortage
+- [P4081](P4081.md): a link lifts its ration in the middle of a shortage
+- [P4102](P4102.md): after a trickle of connections, a starved node takes one slow burst of 300 for a flood
+- [P4103](P4103.md): bursts that take over 0.1 s to arrive are shed every second, at a site with a standby
+- [P4162](P4162.md) (**open**): after a restart, a retry can get `catching_up` for a whole lifetime while a keeper is down
+- [P4180](P4180.md): an heir that was paused issues keys for a far node that has long been down
+- [P4181](P4181.md): after a hand-over, keys are issued for a dead node that once seemed far
 
 ## Checks that judge wrongly
 

@@ -1,4 +1,7 @@
-"""A burst of the largest calls must not cost a critical pair its service."""
+"""Whether bursts of the largest calls cost a critical pair a rekey. It needs three cores of a quick host.
+
+    taskset -c 0-2 python3 -m journal.measurements.bursts_of_large_calls
+"""
 
 import asyncio
 import os
@@ -11,7 +14,6 @@ from bugs.rig import (
     Client,
     Faults,
     Net,
-    bug,
     misses,
     rekeys_on_schedule,
     small,
@@ -69,7 +71,6 @@ def beside_a_burst(net: Net, master: str, cores: list[int]) -> str:
     return f"the critical pair got {tally(calls)}" if misses(calls) else ""
 
 
-@bug("P4", "fixed", seconds=90, cores=3)
 def on_a_busy_host() -> Faults:
     """The pair rekeys 20 times a second, which west has time for. A burst shows nothing if the host took a core during it."""
     allow_many_files()
@@ -88,3 +89,7 @@ def on_a_busy_host() -> Faults:
                     print(f"# the host took a core for {1000 * seconds:.0f} ms")
                 elif fault:
                     yield fault
+
+
+if __name__ == "__main__":
+    raise SystemExit("\n".join(on_a_busy_host()) or None)
