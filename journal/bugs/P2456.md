@@ -6,6 +6,8 @@
 
 **Cause.** A reply waits until its audit entry is on the recorder's disk. Release 0.4.0 gave up that wait, and could lose the entry.
 
+In the simulator, on a diamond, `enc_keys` takes exactly that round trip and sync: 140 ms at 80 and 60, and 180 at 120 and 60. At 140 and 60 each first try is refused at 190 ms, and the next is served in 140. So there is no wait to take out. The test's 150 and 60 come to 210 ms, and no order of steps can serve that in time once the call has come.
+
 **What a fix needs.** An entry that is recorded before its call comes. [The decision](../decisions/copying-the-trail.md#a-far-recorder) has what was tried.
 
 **Test.** `a_first_try_would_be_served_however_far_the_recorder`, in `crates/lab/sim/tests/scripted/trail.rs`.
