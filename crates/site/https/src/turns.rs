@@ -261,6 +261,24 @@ mod tests {
         });
     }
 
+    /// For 10 s, five times as many rekeys begin as the door has time for. Each dials twice.
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_rekeys_would_not_waste_the_doors_turns() {
+        const CAPACITY: u32 = 500;
+        let (turns, mut rekeys) = (Turns::new(1), tokio::task::JoinSet::new());
+        for turns in (0..5 * CAPACITY).map(|_| turns.clone()) {
+            sleep(2 * HANDSHAKE / 5).await;
+            rekeys.spawn(async move {
+                let is_served = async || waits(&turns, 1, [Duration::ZERO]).await[0].1;
+                is_served().await && is_served().await
+            });
+        }
+        let served = rekeys.join_all().await.into_iter().map(u32::from).sum::<u32>();
+        keybraid_bugs::open_bug("P4000", "were served", || {
+            assert!(10 * served >= 7 * CAPACITY, "only {served} of {CAPACITY} were served")
+        });
+    }
+
     /// P3863 and P4102.
     #[tokio::test(start_paused = true)]
     async fn a_burst_that_takes_over_a_second_to_arrive_is_served_in_full_even_after_a_trickle() {
