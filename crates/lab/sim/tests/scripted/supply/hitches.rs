@@ -349,16 +349,14 @@ fn shortage_after_takeovers(sync_time: Micros, delay: Micros) -> Micros {
     lasted
 }
 
-/// The limit is the search's, for a pair to be served again. Only some moments show it, so many are tried.
+/// P2213. The limit is the search's, for a pair to be served again. Only some moments showed it, so many are tried.
 #[test]
-fn a_link_that_waited_for_its_first_grant_would_be_used_once_it_has_that() {
+fn a_link_that_waited_for_its_first_grant_is_used_once_it_has_that() {
     let longest = |sync_time| {
         (0..30).map(|step| shortage_after_takeovers(sync_time, step * 53 * MILLISECOND)).max().unwrap()
     };
     assert_eq!(longest(MILLISECOND), 0);
     let sync_time = 60 * MILLISECOND;
     let lasted = longest(sync_time);
-    keybraid_bugs::open_bug("P2213", "was refused for", || {
-        assert!(lasted <= SECOND / 2 + 15 * sync_time, "the pair was refused for {lasted} µs")
-    });
+    assert!(lasted <= SECOND / 2 + 15 * sync_time, "the pair was refused for {lasted} µs");
 }
