@@ -1,6 +1,6 @@
 # P1265: a restarted node's first turn can make a refusal late
 
-If a site with a standby restarts on two empty disks, it takes all of its deeds back in one turn, at about 1.6 µs each. A call whose deadline fell then was refused after more than 200 ms. Only the simulator has shown that.
+A restarted node with thousands of stored deeds could spend over 20 ms in its first turn. A call whose deadline fell then was refused after more than 200 ms. Only the simulator has shown that.
 
 **Found by** the fault search, once the fix of [L1081](L1081.md) had moved the timing of seed 9895689651336. Two calls were refused after 208 and 203 ms.
 

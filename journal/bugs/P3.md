@@ -14,4 +14,6 @@ A slave that keeps guessing at IDs is held back with `rate_limit`.
 With both machines running for 1 ms in 240, 250 of 320 calls were served, 59 got `catching_up` and 11 `overloaded`.
 In a later run with 1 ms in 120, 202 were served, 92 got `catching_up` and 26 `overloaded`.
 
+**Read, and not mended.** A commit's time includes the time for which its process was stopped, so `Journal::has_hung` blames the disk, and the slave gets `overloaded`. Counting only running time would merely change that reason to `catching_up`, since the script's call has by then waited over 900 ms.
+
 **Test.** `a_starved_site_serves_its_slaves_late_and_refuses_only_masters` in `scripted/starving.rs`, `a_reply_that_is_still_under_way_…` in `scripted/delivery/quota.rs`, and `past_the_limit_a_master_is_refused_and_a_slave_is_not` in `crates/site/node/src/engine/calls.rs`. `bugs/cases/p3_dec_keys_overloaded.py` pauses a machine in a commit, which must show `overloaded`. Its other script starves a whole site, and shows it by timing.

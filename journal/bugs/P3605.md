@@ -2,7 +2,7 @@
 
 **Known issue.** If connections suddenly come faster than a machine can shake hands, and it is so slow or starved that it manages under 100 a second, callers in the first two seconds or so can wait over a second with no answer.
 
-**How it shows.** `bench handshakes` on a host with about half the CPU that it needs left 661 to 1,835 of its first 4 s of calls unanswered, since each of its 50 nodes has only a small flood. Release 0.5.0 left 1,600 to 2,400.
+**How it shows.** `bench handshakes` on a host with about half the CPU that it needs left 661 to 1,835 of its first 4 s of calls unanswered, since each of its 50 nodes has only a small flood. Release 0.5.0 left 2,656 to 2,833.
 
 **Found by** a model fixing [P3863](P3863.md). It is what is left of [P3600](P3600.md).
 

@@ -1,6 +1,6 @@
 # P3606: a lone burst on top of a steady load can be shed although it would drain
 
-**How it showed.** At a site with a steady load of over 1,000 calls a second, the first burst in 10 minutes that took over 30 ms to arrive could have much of it refused as `overloaded`. One of 900 rekeys at a site with a standby lost 466. In `bench reconnect`, connected pairs missed 17 to 800 rekeys. Release 0.5.0 served both. It was in no release.
+**How it showed.** At a site with a steady load of over 1,000 calls a second, the first burst in 10 minutes that took over 30 ms to arrive could have much of it refused as `overloaded`. One of 900 rekeys at a site with a standby lost 466. In `bench reconnect`, connected pairs missed 17 to 800 rekeys. A build from before the rule served both. It was in no release.
 
 **Found by** a model testing [P3602](P3602.md)'s fix. It is what is left of [P3860](P3860.md).
 

@@ -8,6 +8,6 @@
 
 **Fix.** It starts again whenever a caller finds the door free.
 
-**Cost.** A flood that grows out of a stream of dials is known no sooner than one that begins from nothing ([P3605](P3605.md)). [P3600](P3600.md)'s test had been staged on the mistake. On a starved host `bench handshakes` hung 1,034 and 1,835 calls with the fix, and 661 to 1,172 in four runs without.
+**Cost.** A flood that grows out of a stream of dials is known no sooner than one that begins from nothing ([P3605](P3605.md)). [P3600](P3600.md)'s test had been staged on the mistake. On a starved host `bench handshakes` hung 679, 1,034 and 1,835 calls with the fix, and 661 to 1,172 in four runs without.
 
 **Test.** `a_burst_that_takes_over_a_second_to_arrive_is_served_in_full_even_after_a_trickle` in `crates/site/https/src/turns.rs`, which was seen to fail without the fix. The tester's script turned nobody away in two bursts, against 195 and 175 before.

@@ -8,6 +8,6 @@
 
 **Fix.** A queue of 110 ms now refuses only the calls that meet it. It brings no bound into force and asks for no pause. That takes a queue that has stood for 0.3 s, or a rise that has lasted 0.2 s.
 
-**Cost.** That of [P3606](P3606.md). With bursts of 1,400, 21,683 and 30,594 of 30,600 rekeys were served in time, in turn with 13,222 and 15,713 on 0.5.0. [The decision](../decisions/meeting-an-overload.md#bursts-come-first) has the runs, which a busy host made noisy.
+**Cost.** That of [P3606](P3606.md). The tester's script then served 25,763, 25,334 and 23,143, in turn with 20,602, 21,298 and 29,822 on 0.5.0. [The decision](../decisions/meeting-an-overload.md#bursts-come-first) has the runs, which a busy host made noisy.
 
 **Test.** `bursts_that_pass_the_longest_queue_lose_only_their_excess` in `crates/site/node/src/key_service/throttle.rs`, which served 43% of a burst with the old rules.

@@ -12,6 +12,6 @@
 
 **Since [an overload is met earlier](../decisions/meeting-an-overload.md),** no call was late at twice capacity in three runs on quiet cores. On cores that other work shared, [up to 4.4% were](../measurements/past-capacity.md), and with tokens some critical rekeys missed in every run. The script still shows it.
 
-**Since [bursts come first](../decisions/meeting-an-overload.md#bursts-come-first),** an overload is met up to 0.17 s later. At about twice capacity on a busy host, 0.9%, none, none and 5.0% of calls were late, against 8% to 9% on 0.5.0. No call hung.
+**Since [bursts come first](../decisions/meeting-an-overload.md#bursts-come-first),** an overload is met up to 0.17 s later. At about twice capacity on a busy host, 0.9%, none, none and 5.0% of calls were late, against none to 1.4% before. No call hung.
 
 **Test.** `with_standbys_calls_go_unanswered` in `bugs/cases/p2428_far_past_capacity.py`. It shows the late calls, and not the hung ones, which [S11](S11.md)'s does.

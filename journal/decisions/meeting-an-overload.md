@@ -42,13 +42,13 @@ With standbys, at about twice capacity. Each row adds to the one above.
 
 ## Bursts come first
 
-At first a rise brought the bound into force within 40 ms. That gave the figures above, and shed bursts that 0.5.0 served ([P3606](../bugs/P3606.md), [P4103](../bugs/P4103.md)). For its first 50 ms a burst is the same as an overload, so one of the two must give way. A burst is plain use, and the start of an overload is still met better than on 0.5.0. So a rise now counts only after 0.2 s, and a long queue before that refuses only the calls that meet it.
+At first a rise brought the bound into force within 40 ms. That gave the figures above, and shed bursts that 0.5.0 served ([P3606](../bugs/P3606.md), [P4103](../bugs/P4103.md)). For its first 50 ms a burst is the same as an overload, so one of the two must give way. A burst is plain use. So a rise now counts only after 0.2 s, and a long queue before that refuses only the calls that meet it.
 
 The overload is `bench overload --standbys --duration 8 --capacity 8000`. The bursts are P4103's, of 2,000 pairs and of 1,600. Each figure is one run on a busy host whose speed drifted twofold, so **these rank the designs only roughly.**
 
 | Design | Overload: served, of 8,000 | Calls over 200 ms | Bursts of 2,000: served in time, of 36,000 | Of 1,600, of 32,400 |
 |---|---|---|---|---|
-| 0.5.0 | 47%; 55% | 8.9%; 7.9% | 16,118; 16,976 | 30,181; 22,073; 16,058 |
+| A build from after 0.5.0, before the work on speed | 47%; 55% | 8.9%; 7.9% | 16,118; 16,976 | 30,181; 22,073; 16,058 |
 | A rise counts at once | 91%; 85%; 108% | 0; 0; 1.4% | | 9,264 |
 | After 0.2 s, and a line of 110 ms starts the bound | 81%; 65% | 0.04%; 1.8% | | |
 | So does a whole way of 110 ms in a rise | 115%; 64%; 127% | 0; 3.5%; 0 | 26,491 | 25,423; 24,447 |
@@ -57,7 +57,8 @@ The overload is `bench overload --standbys --duration 8 --capacity 8000`. The bu
 | The same, and no rise starts the bound | 56%; 60% | 10.3%; 4.7% | 26,366 | |
 
 Those runs do not tell the chosen design from the one above it. It was chosen because in virtual time it costs a burst only its excess, and because it asks no pair for a pause that would outlast the burst.
-I suspected our client's conditional tries too. Swapping the two releases' load generators showed no difference beyond the noise.
+I suspected our client's conditional tries too. Swapping load generators with the first row's build showed no difference, but that build may make such tries too, so it rules nothing out.
+In turn with 0.5.0 itself, the chosen design served 25,763, 25,334 and 23,143 of the bursts of 2,000, against 20,602, 21,298 and 29,822.
 
 ## Callers that dial for each call
 
