@@ -18,6 +18,8 @@
 
 Links with no normal stocks are left as they were. Applying the rule to them gained nothing that was measured: in [P2797](P2797.md)'s test the worst flow had a mean of 40% over eight seeds, against 38%. But it redrew that test's own seed to 34%, where it needs 35%. Two of those eight seeds miss that limit either way.
 
+So are links that have lately carried keys at any price, as after a lost disk. Keys that are sent again report no refusals, and kept a link so low that a large call never booked on it. The fix at first overlooked that, and failed [S76](S76.md)'s test of a site on a thin link.
+
 **Cost.** In a true shortage the ration starts about 3 s later, and until then only the floors tell greedy stocks from modest ones.
 
-**Test.** `links_that_are_low_but_refuse_nobody_start_no_ration`, in `crates/lab/sim/tests/scenarios/thin_supply.rs`. Its scenario is seed 7 above, and it allows 420. `a_dry_link_rations_only_once_its_stocks_are_refused` is in `crates/site/core/src/policy/strain/tests.rs`.
+**Test.** `links_that_are_low_but_refuse_nobody_start_no_ration`, in `crates/lab/sim/tests/scenarios/thin_supply.rs`. Its scenario is seed 7 above, and it allows 420. It was seen to fail with this fix and `17320b8a` both taken out. `a_dry_link_rations_only_once_its_stocks_are_refused` is in `crates/site/core/src/policy/strain/tests.rs`, and was not run without the fix.

@@ -27,6 +27,8 @@ pub(super) struct Refusals {
     /// And for all classes together.
     all_booked: Fading<2>,
     all_refused: Fading<2>,
+    /// The bytes of keys that were sent again at any price.
+    restored: Fading<10>,
     /// The sizes of the bookings of stocks that are being refused, and their squares.
     sizes: Fading<10>,
     squares: Fading<10>,
@@ -47,7 +49,8 @@ impl Refusals {
                 self.bulk_booked.add(now, booking.bytes);
                 self.bulk_refused.add(now, refused);
             }
-            _ => {}
+            Claim::Essential => self.restored.add(now, booking.bytes),
+            Claim::Share { .. } => {}
         }
         if booking.refused_percent > 0 {
             let bytes = booking.bytes.min(LARGEST_NEEDED);
@@ -66,9 +69,11 @@ impl Refusals {
         (self.refused.total(now) / self.booked.total(now).max(1.0)) as f32
     }
 
-    /// Whether normal stocks have lately booked, and the stocks of all classes together are seldom refused.
+    /// Whether normal stocks have lately booked, and the stocks of all classes together are seldom refused. After a lost
+    /// disk it cannot tell: keys that are sent again report no refusals, and may keep it too low for any call to book.
     pub fn are_few(&self, tuning: &Tuning, now: Micros) -> bool {
         self.booked.total(now) >= 1.0
+            && self.restored.total(now) < 1.0
             && self.all_refused.total(now) < f64::from(tuning.dry_percent) * self.all_booked.total(now)
     }
 
