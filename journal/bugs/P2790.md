@@ -23,4 +23,4 @@
 
 **Cost.** A link in a shortage keeps up to about 3 s more, once. A slow stock may hold one call's keys that nobody asks for. [The decision](../decisions/refusing-while-there-is-key.md) has the figures.
 
-**Test.** `beside_critical_pairs_those_that_ask_for_under_half_of_a_share_are_served`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 53 of 584 without the fix, and none with it. A deep overload of a whole network still refuses more than 1%, which is [P3640](P3640.md).
+**Test.** `beside_critical_pairs_those_that_ask_for_under_half_of_a_share_are_served`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 53 of 584 without the fix, and none with it. A deep overload of a whole network still refuses more than 1%, which is [P3640](P3640.md). The test itself was seen to fail with the fix taken out.

@@ -21,4 +21,4 @@
 
 **What is left.** The trunks leave a rush with 1 to 3 s of key above their floors, and refill from a surplus of 12%, less check values. Prices swing the load between them by more than that, so now and then all three are low at once. A link that [waits for refusals before it rations again](P4080.md) did not end them: on 16 seeds, 7 runs still refused some from 5 s after the rush. Damping the ration, larger savings and slower floors each moved the count by less than the seeds do. [The decision](../decisions/refusing-while-there-is-key.md) has those attempts, and the figures for whole networks, where bulk is still refused for up to 40 s.
 
-**Test.** `next_to_nothing_is_refused_from_15_s_after_a_rush`, in `crates/lab/sim/tests/scenarios/refusals.rs`. It allows 10 refusals a run from 15 s after the rush, where there were about 50. Its demand for none from 5 s after is expected to fail.
+**Test.** `next_to_nothing_is_refused_from_15_s_after_a_rush`, in `crates/lab/sim/tests/scenarios/refusals.rs`. It allows 10 refusals a run from 15 s after the rush, where there were about 50. Its demand for none from 5 s after is expected to fail. The test itself was seen to fail with the fix taken out.

@@ -18,4 +18,4 @@
 
 **Elsewhere.** P2796 is the same mistake in bulk's ration.
 
-**Test.** `bulk_takes_a_longer_path_whose_key_nobody_wants`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 124 without the fix.
+**Test.** `bulk_takes_a_longer_path_whose_key_nobody_wants`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 124 without the fix. The test itself was seen to fail with the fix taken out.

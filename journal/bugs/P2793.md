@@ -19,4 +19,4 @@
 
 **Cost.** Greedy stocks lose what these pairs now get. A pair's first two calls still depend on what the links hold at that moment.
 
-**Test.** `modest_pairs_with_large_keys_are_served_in_a_shortage`, in `crates/lab/sim/tests/scenarios/refusals.rs`. It allows five refusals over five seeds, where there were 104 without the fix.
+**Test.** `modest_pairs_with_large_keys_are_served_in_a_shortage`, in `crates/lab/sim/tests/scenarios/refusals.rs`. It allows one refusal on the first seed and five over five seeds, where there were 104 without the fix. The test itself was seen to fail with the fix taken out.

@@ -14,4 +14,4 @@
 
 **Cost.** A link under attack carries five probes a second, and may be announced as up and down as often. A second lane that has no other way takes a link that had a bad frame under 5 s ago, where it used to be left out. An end that runs 0.5.0 still closes the link for 5 s.
 
-**Tests.** `altering_frames_on_each_link_by_turns_refuses_nothing` and `a_link_that_has_just_had_a_bad_frame_is_only_a_last_resort`, in `crates/lab/sim/tests/scripted/tampering.rs`. They were not run without the fix. The scenario that first showed the bug refused 530 rekeys without it, and none on nine seeds with it.
+**Tests.** `altering_frames_on_each_link_by_turns_refuses_nothing` and `a_link_that_has_just_had_a_bad_frame_is_only_a_last_resort`, in `crates/lab/sim/tests/scripted/tampering.rs`. Both fail with the fix taken out. The scenario that first showed the bug refused 530 rekeys without it, and none on nine seeds with it.

@@ -14,4 +14,4 @@
 
 **Cost.** In a shortage, a call that might have been served after 180 ms is refused at once. The rule lasts 2 s after routing last had too little, where it lasted 1 s.
 
-**Test.** `a_shortage_on_lines_of_30_ms_is_told_at_once_and_makes_no_rekey_late`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Without the fix its scenario had 59 late rekeys and 92 slow refusals.
+**Test.** `a_shortage_on_lines_of_30_ms_is_told_at_once_and_makes_no_rekey_late`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Without the fix its scenario had 59 late rekeys and 92 slow refusals. The test itself was seen to fail with the fix taken out.

@@ -14,4 +14,4 @@
 
 **Cost.** As critical traffic starts, bulk can draw on up to a window of key that normal traffic would have had.
 
-**Test.** `bulk_that_starts_beside_critical_pairs_on_full_links_is_served`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 84 without the fix. On links with only 20 s of key some bulk is still refused, which is [P3641](P3641.md).
+**Test.** `bulk_that_starts_beside_critical_pairs_on_full_links_is_served`, in `crates/lab/sim/tests/scenarios/refusals.rs`. Its scenario refused 84 without the fix. On links with only 20 s of key some bulk is still refused, which is [P3641](P3641.md). The test itself was seen to fail with the fix taken out.

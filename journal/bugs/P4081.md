@@ -8,4 +8,4 @@
 
 **Cost.** None was seen after a rush. The swings still lift a ration a little.
 
-**Test.** `a_local_shortage_is_shared_fairly_and_ends_with_its_repair`, in `crates/lab/sim/tests/scenarios/scarcity.rs`, failed with `17320b8a`. `a_ration_outlasts_a_short_lull_in_refusals_but_not_a_long_one`, in `crates/site/core/src/policy/strain/tests.rs`, does not depend on a seed.
+**Test.** `a_local_shortage_is_shared_fairly_and_ends_with_its_repair`, in `crates/lab/sim/tests/scenarios/scarcity.rs`, failed with `17320b8a`. `a_ration_outlasts_a_short_lull_in_refusals_but_not_a_long_one`, in `crates/site/core/src/policy/strain/tests.rs`, does not depend on a seed, and was not run without the fix.

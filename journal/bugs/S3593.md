@@ -10,4 +10,4 @@
 
 **Cost.** A flood loses that key once.
 
-**Tests.** `a_flood_of_bulk_leaves_room_for_a_normal_pair_with_large_keys`, in `crates/lab/sim/tests/scenarios/refusals.rs`, has the diamond, which was refused so without the fix. `the_seed_of_s3593_passes` is in `crates/lab/sim/tests/search.rs`.
+**Tests.** `a_flood_of_bulk_leaves_room_for_a_normal_pair_with_large_keys`, in `crates/lab/sim/tests/scenarios/refusals.rs`, has the diamond, which was refused so without the fix. `the_seed_of_s3593_passes` is in `crates/lab/sim/tests/search.rs`. The test of the diamond was seen to fail with the fix taken out.
