@@ -8,7 +8,7 @@ No key is affected. [W2270](W2270.md) has the other errors that it states.
 
 **Cause.** The forced takeover plays no part. Counts are saved once a second, so any kill loses up to a second of them: 46 keys at 50 a second. The manual listed that among what can be missing, but `in_doubt` claims to bound the error, and nothing added to it.
 
-**Fix** (`node/src/history/unsaved.rs`). The next run reads the audit trail from 200 ms before its predecessor's last sample up to the crash. It adds each key that was issued or delivered there to `in_doubt`, in the predecessor's own hour. It does not count them, since some may have been saved, or counted by the partner.
+**Fix** (`node/src/history/unsaved.rs`). The next run reads the audit trail from just before its predecessor's last sample ([or its last commit](W4161.md)) up to the crash. It adds each key that was issued or delivered there to `in_doubt`, in the predecessor's own hour. It does not count them, since some may have been saved, or counted by the partner.
 
 **Cost.** After a kill under load, `in_doubt` is no longer 0, even if a standby was killed and every count is right. Each start looks through the index of the trail's last 200,000 entries, off the reply path. Until the machine runs again on that disk, nothing can say what it lost, and the report names it as missing.
 

@@ -97,9 +97,9 @@ async fn what_a_killed_machine_had_yet_to_save_is_in_doubt_and_no_more_once_it_w
         until("a few keys", async || seen.rekey([&alice, &bob], 256).await && seen.keys == goal).await;
         if is_saved {
             let (book, last_key) = (net.layout().node("west").data().join("history.db"), SystemTime::now());
-            let sampled_at = || Some(Book::reader(&book).ok()?.last_sheet("west").ok()??.1.clocks?.now);
+            let stored_before = || Book::reader(&book).ok()?.last_sheet("west").ok()??.1.stored_before;
             let due = (last_key + Duration::from_secs(1)).duration_since(SystemTime::UNIX_EPOCH).unwrap();
-            until("a later sample", async || sampled_at() > Some(due.as_millis() as u64)).await;
+            until("a later sample", async || stored_before() > Some(due.as_millis() as u64)).await;
         }
         net.cluster.kill(west).unwrap();
         net.cluster.restart(west).unwrap();

@@ -190,6 +190,9 @@ pub struct Sheet {
     /// At its last sample, for the machine's next run to compare.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clocks: Option<Clocks>,
+    /// At that sample, the machine's disk had stored every key from before this time. A key is counted only then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_before: Option<Millis>,
     /// Of the masters' and the slaves' calls that it has served.
     #[serde(default, skip_serializing_if = "is_default")]
     pub waits: [Counts; 2],

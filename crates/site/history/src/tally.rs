@@ -53,6 +53,7 @@ pub struct Tally {
     sampled_at: Millis,
     /// At the start, and at the last sample.
     clocks: [Clocks; 2],
+    stored_before: Millis,
     unsaved: Vec<(Head, Sheet)>,
 }
 
@@ -69,6 +70,7 @@ impl Tally {
             holding: BTreeMap::new(),
             sampled_at: now,
             clocks: [clocks.clone(), clocks],
+            stored_before: now,
             unsaved: Vec::new(),
         }
     }
@@ -183,6 +185,11 @@ impl Tally {
         self.clocks[1] = clocks;
     }
 
+    /// Call with each sample. See [`Sheet::stored_before`].
+    pub fn set_stored_before(&mut self, time: Millis) {
+        self.stored_before = time;
+    }
+
     /// Call once, with the clocks of the machine's last run.
     pub fn follow(&mut self, last: &Clocks) {
         self.note_jump(self.clocks[0].jump_since(last));
@@ -260,6 +267,7 @@ impl Tally {
     /// The sheets to save. Past hours' come again until they are [`saved`](Self::saved).
     pub fn sheets(&mut self) -> Vec<(Head, Sheet)> {
         self.sheet.clocks = Some(self.clocks[1].clone());
+        self.sheet.stored_before = Some(self.stored_before);
         self.head.version += 1;
         self.unsaved.iter().cloned().chain([(self.head, self.sheet.clone())]).collect()
     }

@@ -25,6 +25,7 @@ use alarm_log::log_changes;
 use conditions::{Unkept, conditions, delays};
 pub use notes::Notes;
 use notes::{describe, unix_ms};
+use unsaved::Syncs;
 
 const FILE: &str = "history.db";
 const EVERY: Duration = Duration::from_millis(SAMPLE_EVERY);
@@ -62,7 +63,9 @@ impl History {
     ) -> Result<()> {
         let (mut recent, mut active, mut described) = (Vec::new(), Vec::new(), self.config.borrow().clone());
         let (mut described_moves, mut unkept) = (self.notes.moves(), Unkept::default());
+        let mut syncs = Syncs::new(unix_ms());
         while let Some(report) = status().await {
+            let stored_before = syncs.stored_before(unix_ms(), report.status.machine.writes);
             let (this, config) = (self.clone(), self.config.borrow().clone());
             let moves = self.notes.moves();
             let has_changed = !Arc::ptr_eq(&described, &config) || !Arc::ptr_eq(&described_moves, &moves);
@@ -73,6 +76,7 @@ impl History {
                 let second = meter.end_second(&config, &report, unix_ms());
                 let mut tally = this.tally();
                 tally.compare_clocks(clocks());
+                tally.set_stored_before(stored_before);
                 let now = this.notes.count(&config, &mut tally);
                 tally.waited(now, &[second.enc_keys.served.counts, second.dec_keys.served.counts]);
                 if has_changed {
