@@ -14,4 +14,4 @@
 
 **The script was wrong.** It stopped the second witness as soon as that had a copy of one entry. On a fast host that was within the second for which a site waits before it names a standby. On real processes, a gap of 0.2 s left the entry with no copy, and gaps of 3, 15 and 20 s did not. It now waits for the line in the log, and no longer takes another key when one gets no copy.
 
-**Tests.** `crates/lab/sim/tests/scripted/witnesses/paired.rs`. The second failed without the fix. The first shows that a site with no calls keeps its quorum when those machines fail 6 s apart.
+**Tests.** `crates/lab/sim/tests/scripted/witnesses/paired.rs`. The second was not run without the fix, but the same steps on real processes listed no witness. The first shows that a site with no calls keeps its quorum when those machines fail 6 s apart.
