@@ -10,7 +10,8 @@
 | `17320b8a` | 5,290 | 0 | 516 | 6,291 | 1,691 | 3,139 | 6,300 | 5,580 |
 | That, with no key set aside for stocks that get little | 3,775 | 0 | 366 | 4,987 | 528 | 1,180 | | |
 | Nor for critical stocks that may start | 1,668 | 0 | 154 | 2,785 | 0 | 258 | | |
-| With the fix | 0 | 0 | 0 | 26 | 0 | 0 | 32 | 0 |
+| With the fix on every link | 0 | 0 | 0 | 26 | 0 | 0 | 32 | 0 |
+| As it is, with the exceptions below | 0 | | | 47 | | 0 | 259 | 0 |
 
 **Cause.** A link began to ration whenever its troughs were under 0.25 s, whether or not anyone was being refused. A ration sets key aside, which lowers the troughs, which tightens the ration. It also ends detours on credit. `17320b8a` raised what is set aside from 0.5 s to 1.1 s, which grew faster than the surplus could fill it. `light_share` only redrew the seed.
 
