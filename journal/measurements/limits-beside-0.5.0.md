@@ -42,7 +42,8 @@ Tidewater with standbys and tokens ran for 10 s on 16 cores, once for each cell.
 | The whole load, on a disk that others used | 129 | 168 |
 | There, GB written in 8 s | 3.2 | 2.9 |
 
-At half the load the present build has the p99 that 0.5.0 had in the table above. **The whole load was not run on a quiet disk,** so a regression there is not ruled out. The simulator's p99 was 39.1 ms for each of `bc15efe4`, `908fcdf1` and `17320b8a`.
+Two more pairs of runs were beside 0.5.0 itself, at half the load on the disk, while other work took 18 to 25 of the host's 32 cores. **The present build was worse in both:** its p99 was 323 and 207 ms against 168 and 86, and it missed 1,070 and 176 rekeys against 85 and none.
+So it is as quick on a calm host, and may well bear a disturbed one worse. That is not traced, and the whole load was not run on a quiet disk. The simulator's p99 was 39.1 ms for each of `bc15efe4`, `908fcdf1` and `17320b8a`.
 
 ### `50000-2-hops`
 
@@ -83,3 +84,4 @@ On the 12 busy cores `bc15efe4`, which lacks [P3603](../bugs/P3603.md)'s rule, s
 | Now | 0 | 2,562; 7,662; 4,061; 459; 4,742 |
 
 **So it is not shown that connected pairs are now spared.** A crowd's closes and first calls may also pass for a rise that lasts. Calls hung only on the slow host: 30 in one run of the earlier build, and 3 and 1,170 in two of the present one, whose generator was then up to 1.3 s behind.
+In one pair of runs beside 0.5.0 itself, connected pairs missed 50 against 2,229, and no call hung against 7,693.
