@@ -1,6 +1,6 @@
 # Checks that changed for release 0.6.0
 
-A model that wrote none of them read every change to an existing test, judge, script or rig from `533d7285` to `2625e43e`, and the changes to the product.
+A model that wrote none of them read every change to an existing test, judge, script or rig from `533d7285` to `5c6cac2a`, and the changes to the product.
 It built nothing, so "fails without the fix" is each author's word. It ran only the scripts below that have a count of runs, on a build of `fc8ef192`.
 
 ## Weaker
@@ -26,11 +26,12 @@ It built nothing, so "fails without the fix" is each author's word. It ran only 
 | `l2870_…py`, `l3064_…py`, `rig/kubernetes.py` | As strict. A function moved unchanged. |
 | `t780_tests_that_cannot_fail.py` | Stricter by W2892 |
 | `copies/many_leftovers.rs`, `scripted/waits.rs`, `scripted/deadlines.rs`, `supply/hitches.rs` | Stricter. The steps and limits of K3662, P560, P1265 and P2213 are the same, and must pass. |
+| `processes/history.rs` | As strict. W2892's test waits for the time that the product now goes by, and asserts the same. |
 | `scripted/counts.rs` | Stricter. W2894's test must pass, on the count that operators see, with three keys waiting and then none. |
 | `scenarios/refusals.rs` | Stricter. Every critical rekey must be served, and P2793's first seed may have one refusal. |
 | `s23_expiry_causes_takeovers.py` | As strict. Only a comment changed. |
 | `gateway/src/search/shortfalls.rs` | Stricter. K2404's case is the same, and runs for a second home. |
-| `scripted/restoring.rs`, `distance/inherited.rs`, `standbys/fire.rs`, `witnesses.rs`, `recovery/heirlooms.rs`, `devices/stored.rs`, `processes/history.rs`, `processes/gateway/outward.rs`, `moves/tokens.rs`, `standbys/heir.rs`, `backlogs/lost_disks.rs`, `scenarios/thin_supply.rs`, `throttle.rs`, `partner.rs`, `router/tests.rs`, `messages.golden` | They only gain cases. |
+| `scripted/restoring.rs`, `distance/inherited.rs`, `standbys/fire.rs`, `witnesses.rs`, `recovery/heirlooms.rs`, `devices/stored.rs`, `processes/gateway/outward.rs`, `moves/tokens.rs`, `standbys/heir.rs`, `backlogs/lost_disks.rs`, `scenarios/thin_supply.rs`, `throttle.rs`, `partner.rs`, `router/tests.rs`, `messages.golden` | They only gain cases. |
 
 ## Scripts that gave way to plain tests
 
