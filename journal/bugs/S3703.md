@@ -23,3 +23,5 @@ It showed in every run that had the kernel's limit and these reserves, one of th
 **Test.** `a_copy_ends_although_each_part_is_slow_to_come`, in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, was seen to fail without the fix. The simulated line has no queue to overflow, so it runs at 2 Mbit/s.
 No build could have passed that test's first form: its reserves grew by 6 Mbit/s, and what they already held takes the line 36 s, where it allowed 30. It now stops the devices, and allows 60 s. `so_it_does_while_the_links_make_key` has thinner links that go on, and the old 30 s. It too was seen to fail without the fix.
 The first script, with the kernel's 10 Mbit/s, held in its one run on real processes. That build waited 2 s.
+
+**A lead that is not traced.** A model testing the fix saw it hold, also with kills in mid-copy. But in 3 of about 25 copies at 10 Mbit/s, all onto an empty disk, the standby went back to `waiting` soon after its copy had ended, and copied everything again. That took up to five copies and 36 s, and once left no cover after 35 s. It could not be repeated on demand, and has no test. The guess is that a member, which waits only 50 ms, gives up behind one large message on that line.
