@@ -182,7 +182,6 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [changed-checks-after-0.4.0](reviews/changed-checks-after-0.4.0.md): which checks changed, and which closed bugs have a narrower case.
 - [store-and-takeovers](reviews/store-and-takeovers.md): a model's fault check of the log records, takeovers and the upgrade.
 - [proxy](reviews/proxy.md): a model's review and trials of the proxy and the Java client.
-- [changed-checks-at-the-limits](reviews/changed-checks-at-the-limits.md): the checks that changed with the fixes at the system's limits.
 - [changed-checks-for-speed](reviews/changed-checks-for-speed.md): the checks that the work on speed after 0.5.0 changed.
 - [changed-checks-for-0.5.0](reviews/changed-checks-for-0.5.0.md): which checks changed with those, and which are looser.
 - [features-and-protocol-for-0.5.0](reviews/features-and-protocol-for-0.5.0.md): a model's trials of HSMs and diagnosis, and its recorded clients under faults.
@@ -193,6 +192,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [checks-to-restore](reviews/checks-to-restore.md): each check that is loose, fails by chance or was never run.
 - [changed-checks-after-0.5.0](reviews/changed-checks-after-0.5.0.md): a model's reading of every check that has changed since.
 - [changed-checks-at-the-limits](reviews/changed-checks-at-the-limits.md): which checks the fixes at the limits made weaker, and what restores each.
+- [changed-checks-for-0.6.0](reviews/changed-checks-for-0.6.0.md): a verdict on each check that changed after those.
 
 ## Measurements
 

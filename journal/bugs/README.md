@@ -791,6 +791,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [W4020](W4020.md): a refused `hand-over` blames the witnesses where the standby is too slow
 - [W4060](W4060.md): a site that has lost its quorum names no silent witness if their standbys answer
 - [W4141](W4141.md): across a gateway, a late retry for several keys can get a final 400
+- [W4161](W4161.md): after a machine with a slow disk is killed, `report` can count too few keys, beyond its doubt
 
 ## Replies that are lost
 
@@ -1190,7 +1191,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P1542](P1542.md): a local shortage left its worst pair of sites just under 80% of a fair share
 - [P2040](P2040.md) (**open**): a cut that spreads from peer to peer can cost a covered site a rekey
 - [P2201](P2201.md): past its capacity, a gateway serves few rekeys in time
-- [P2213](P2213.md) (**open**): with slow disks, takeovers at several sites can be followed by a false shortage
+- [P2213](P2213.md): with slow disks, takeovers at several sites can be followed by a false shortage
 - [P2250](P2250.md): an heir waited for the hung disk that its partner had given way for
 - [P2428](P2428.md) (**open**): far past capacity, refusals take the machine from callers that ignore its hints
 - [P2430](P2430.md) (**open**): at 70% of the peak, a takeover is found late, its heir is busy with chores, and callers do not come
@@ -1266,14 +1267,17 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P3860](P3860.md): pairs that ask on one tick, beside a steady load, are shed as a surge
 - [P3863](P3863.md): one slow burst of 300 connections at a starved node is taken for a flood
 - [P3900](P3900.md): beside release 0.5.0, a call waited a second for a question that had no answer
+- [P4000](P4000.md) (**open**): past the door's capacity, callers that dial for each call get few rekeys
 - [P4021](P4021.md) (**open**): a standby can answer a few milliseconds late as a large copy ends
 - [P4080](P4080.md): links that are only low start a ration, and so make a shortage
 - [P4081](P4081.md): a link lifts its ration in the middle of a shortage
+- [P4082](P4082.md) (**open**): a moved slave's earlier keys can take over 30 s to cross a thin link
 - [P4102](P4102.md): after a trickle of connections, a starved node takes one slow burst of 300 for a flood
 - [P4103](P4103.md): bursts that take over 0.1 s to arrive are shed every second, at a site with a standby
 - [P4162](P4162.md) (**open**): after a restart, a retry can get `catching_up` for a whole lifetime while a keeper is down
 - [P4180](P4180.md): an heir that was paused issues keys for a far node that has long been down
 - [P4181](P4181.md): after a hand-over, keys are issued for a dead node that once seemed far
+- [P4220](P4220.md) (**open**): a second try that is refused for a shortage ends a call whose first try is being served
 
 ## Checks that judge wrongly
 

@@ -81,3 +81,25 @@ A standby that takes over gives them new IDs, so its first key takes six round t
 | A reply, or a new session with a peer | The recorder, or the heir once that is back. A site that has neither, and no quorum, serves nobody. |
 | New keys, link key, grants and bases | The heir. Calls are served from the keys that are ready. |
 | The heir's takeover | The recorder's named run. That hands over the deeds once it has not heard the active machine for 60 ms, and confirms nothing more. |
+
+## Past capacity
+
+- A backlog that drains by itself is served, but no bulk call after waiting 90 ms, and no normal one after 150 ms.
+- While calls keep coming and a newcomer would wait 110 ms, bulk and normal calls are refused. So a burst loses only its excess.
+- Once the queue has stayed over 75 ms for 0.3 s, the machine admits only as many as keep it near 25 ms. Bulk pairs go first, then large calls. That begins at 60 ms, or 20 with a standby, when a steady load has been up by a third for 0.2 s, or within 2 s of a lasting overload.
+- Critical callers' requests are read first, and refused only once they have waited 155 ms themselves, or the slave's node has twice that queue.
+- A refusal costs a fifth of a rekey. So in an overload it carries `Keybraid-Pause-Ms`: make no call for new keys for that pair for a half to one and a half times that long, as our clients do. Critical pairs and those with a guarantee never get it.
+- If a connection repeats its call at once instead, its refusals are held until up to 160 ms after each call. For 5 to 15 s, or until it pauses, it is then served only from what others leave.
+- While the active machine has a queue, a standby takes a call for new keys that is a connection's first request, after a second or more, for a second try. It passes on 80 of those a second, and refuses the rest.
+- Callers take turns by the work that they ask for, however many connections each has. So a flood waits behind other callers' small calls.
+- While the line to a site's [recorder](../../docs/recorders.md) is full, `dec_keys` for eight keys or more waits for up to 100 ms, lower classes behind higher.
+- Bulk and normal calls for 8 KiB or more may each have 2 MiB unanswered at a machine, and one master half of that. Each slave's node has room for one more, and only that is used for 5 s after a critical or guaranteed call has taken 20 ms. The rest wait for up to 90 ms.
+- A TLS handshake costs as much as ten calls, so keep your connections. A rush of them is slowed down for the sake of those who are connected. Where many masters dial for each call and wait for their handshakes, a machine that is short of cores refuses those calls first.
+
+## Second tries
+
+These follow [the manual's first four steps](../../docs/standbys.md#applications).
+
+5. Do not double a busy site's load. For 2 s after a slow answer, allow a silence four times as long as that answer took, up to 500 ms. After `overloaded`, allow 500 ms. Beyond two needless second tries, make one for each ten calls, and otherwise allow at least 200 ms.
+6. While you allow more than 50 ms, ask the other machine at 50 and 100 ms with `/if-partner-silent` before the path. It serves that only in place of a silent partner, and a standby holds it for up to 100 ms to see whether it takes over. Ignore any answer but 200 and 503.
+7. Put an `overloaded` request to the other machine at most once in 10 s. A refusal with `Keybraid-Pause-Ms` is final, and for 2 s after it, make only the later try of step 6.
