@@ -12,6 +12,8 @@
 
 **What is left.** Seed 10996916279895 is served a few times now, and still fails. Two more fail so, on 0.5.0 too, and are not traced: 77203038, a shielded bulk pair on thin links beside a critical one, after old and empty disks; and 77206291, a shielded pair within a site that has moved, after a blackout and new devices.
 
+In seed 9895702050676 the bulk pair is not shielded, and the run is within the fault budget. After one machine's old disk and its partner's restart, the site wraps 446 keys between its own applications in 30 s, over links of 18 to 25 kbit/s. Its slaves have already read 334 of those, which are kept only for a retry. The pair gets one batch in 17 calls.
+
 **Cost.** On a link that is short, old keys can wait longer for their second copy.
 
 **Tests.** `a_shielded_pair_that_asks_for_too_much_still_gets_what_the_links_make`, and the two that name S2424, in `crates/lab/sim/tests/scripted/far_retries.rs`.
