@@ -183,7 +183,7 @@ fn advice(kind: AlarmKind) -> &'static str {
             "It lacks a signed change. If this lasts, run `admin DIR sync`, which names the cause."
         }
         AlarmKind::CertificateExpiring => {
-            "Run `admin DIR renew`, or under approvals `request` and `sign`. For a CA, move to the next one."
+            "Run `admin DIR renew`, or under approvals sign a request. For a CA, move to the next one."
         }
         AlarmKind::SecondCopy => {
             "Two processes have run as one machine, and the one that lost serves no more. Stop one for good, and \
