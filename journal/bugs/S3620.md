@@ -10,6 +10,8 @@
 
 **Cause.** The new key's bytes are on the active machine alone, so that gives up its heir before it issues the key. It does so too at a pair's destination, at a keeper that is sent a deposit, and for any bind from a source over 25 ms away.
 
+Seed 14293748761208 shows it at a destination. That is sent a bind 30 ms into the stall, and gives up its heir 0.66 s later, on a message in that stock. Its active machine is then cut off, and the site serves nobody until the cut heals.
+
 **What would mend it.** Refusing such calls for the second, which costs rekeys at each silent death of a standby. Or having the heir get those keys back from their other node, which [loses them](../decisions/stalls-and-silence.md#the-heir) if both ends do so at once. Sources that are far, and deposits, need no such choice and are only unbuilt.
 
 **Test.** `a_cut_that_reaches_the_partner_first_would_not_stop_a_site_that_needs_new_keys` in `crates/lab/sim/tests/scripted/standbys/stalls.rs`, expected to fail.
