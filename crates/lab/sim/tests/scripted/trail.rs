@@ -365,6 +365,19 @@ fn a_node_whose_recorder_is_too_far_to_sync_in_time_serves_the_second_try() {
     }
 }
 
+#[test]
+fn a_key_that_waited_for_a_second_try_would_still_have_its_lifetime() {
+    let (mut net, pair) = with_far_recorders(150.0, 60);
+    net.world().reconfigure(A, |config| config.limits.key_lifetime_s = 20);
+    net.wait(10 * SECOND);
+    assert!(net.ask(&pair).is_err());
+    net.wait(5 * SECOND / 2);
+    let keys = net.ask(&pair).expect("the second try is served");
+    net.wait(39 * SECOND / 2);
+    let reply = net.collect(&pair, &keys).or_else(|_| net.collect(&pair, &keys));
+    keybraid_bugs::open_bug("L4260", "ended early", || assert!(reply.is_ok(), "the key has ended early"));
+}
+
 /// The checker sees to it that IDs rise.
 #[test]
 fn keys_that_wait_for_a_second_try_are_given_up_once_later_ones_have_left_or_none_comes() {
