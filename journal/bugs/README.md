@@ -148,6 +148,10 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K4140](K4140.md): a peer's key still leaves under two tokens, if its slave lives at the gateway
 - [K4143](K4143.md) (**open**): a single-path key still loses its mark after K2407's two bad disks, if the slave's node is the source's recorder
 - [K4160](K4160.md): a peer's key can leave under two tokens, if a machine was out of reach as it was read
+- [K4221](K4221.md) (**open**): a key that was read at a standby can be fetched again until its partner has heard
+- [K4223](K4223.md) (**open**): after a lost disk, a key that nobody had dated starts its lifetime only when its bytes are back
+- [K4224](K4224.md) (**open**): after a lost disk, a key that was bound before a fall of the lifetime can take the longer one
+- [K4225](K4225.md) (**open**): a master's reply lacks the single-path mark that its key got while the reply waited
 
 ## Saved data is lost
 
@@ -372,6 +376,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [L3902](L3902.md): retiring a dead site left its waiting keys on one disk with no alarm
 - [L4043](L4043.md) (**open**): once a dead site is retired, its waiting keys stay on one disk
 - [L4121](L4121.md): once a recovered site is retired, one keeper's lost disk freed the token of a key that its slave had
+- [L4260](L4260.md) (**open**): a key that was kept from refused calls expires early
 
 ## A revocation does not hold, or one caller stops a node
 
@@ -1278,6 +1283,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P4180](P4180.md): an heir that was paused issues keys for a far node that has long been down
 - [P4181](P4181.md): after a hand-over, keys are issued for a dead node that once seemed far
 - [P4220](P4220.md) (**open**): a second try that is refused for a shortage ends a call whose first try is being served
+- [P4226](P4226.md) (**open**): a node with no standby can refuse just late as it starts with a backlog of deeds
 
 ## Checks that judge wrongly
 
@@ -1312,3 +1318,4 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [T2211](T2211.md): the search allowed nothing for a takeover in its minute of moving on
 - [T2462](T2462.md): `--trace` changed a third of simulated runs
 - [T3303](T3303.md): the judge took a key that two machines had both renumbered for one that was used twice
+- [T4222](T4222.md) (**open**): the search counts a key's lifetime while neither machine runs its node
