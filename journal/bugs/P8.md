@@ -45,6 +45,6 @@ The last wait is now 5 ms, and that rekey takes 194. **No change removes the res
 Waiting only 30 ms for a second lane in a node's first second saved 880005899, and no other. It was not kept, since it marks more keys as single-path after every start.
 Seed 450191820 passed once [W71](W71.md) had changed its timing. It misses again, for the cause in the table. The source dies 10 ms into the call, and two relays of the short side 65 ms later, while the long side has lost four. The key arrives after 194 ms. Seed 770001729 has passed since keys became hybrid. Seed 770036320 has since views. Seeds 20020375 and 20021556 missed because a lone relay had lost its quorum with its witnesses' first machines, and so could grant no pad. Such a node now takes witnesses without standbys.
 
-In seed 2199120956014 a rekey takes 229 ms. Five sites lose a machine within 0.22 s, the source and the destination among them.
+In seed 2199120956014 a rekey takes 229 ms. Five sites lose a machine within 0.22 s, the source and the destination among them. In seed 1099609427986 one is refused while ten do.
 
 `a_request_would_outlast_takeovers_that_come_in_turn` in `scripted/supply/hitches.rs` stages four silences in turn, and is expected to fail.
