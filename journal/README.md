@@ -193,6 +193,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [changed-checks-after-0.5.0](reviews/changed-checks-after-0.5.0.md): a model's reading of every check that has changed since.
 - [changed-checks-at-the-limits](reviews/changed-checks-at-the-limits.md): which checks the fixes at the limits made weaker, and what restores each.
 - [changed-checks-for-0.6.0](reviews/changed-checks-for-0.6.0.md): a verdict on each check that changed after those.
+- [last-check-0.6.0](reviews/last-check-0.6.0.md): recorded clients under faults, past capacity and against the 200 ms, on the last build of release 0.6.0.
 - [last-check-scripts-0.6.0](reviews/last-check-scripts-0.6.0.md): the older scripts, upgrades, the audit and installing, on the last build of release 0.6.0.
 
 ## Measurements
