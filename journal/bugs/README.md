@@ -152,6 +152,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [K4223](K4223.md) (**open**): after a lost disk, a key that nobody had dated starts its lifetime only when its bytes are back
 - [K4224](K4224.md) (**open**): after a lost disk, a key that was bound before a fall of the lifetime can take the longer one
 - [K4225](K4225.md) (**open**): a master's reply lacks the single-path mark that its key got while the reply waited
+- [K4227](K4227.md) (**open**): after restarts and old disks, a key can take a longer lifetime that had ended before its issue
 
 ## Saved data is lost
 
