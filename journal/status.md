@@ -20,11 +20,12 @@ The protocol is 7 and the store's format 8, behind the one gate `AFTER_0_5`.
 ## What the checks lack
 
 - A model that wrote none of them read [the checks that changed](reviews/changed-checks-for-0.6.0.md). **Five are weaker,** each with its reason there: those of S3703, K3661, P3600 and P3606, and the search's `left_behind`. So are the older ones of P3302 and P51.
-- Nobody else has read three later changes. A seed that passed before is now expected to fail, as [P4082](bugs/P4082.md). The last check's seeds are pinned, and L4260 has a test.
+- Nobody else has read three later changes. A seed that passed before is now expected to fail, as [P4082](bugs/P4082.md). The last check's seeds are pinned, and L4260 and P4261 have tests.
 - [An earlier reading](reviews/changed-checks-at-the-limits.md) found weaker checks of W2890, P2628, P2630 and the simulator's `confirmed_at`, which stand. Those of P4 and P410 stand too: their strict form is only a measurement, since a slower host fails it. [Older ones](reviews/checks-to-restore.md) were not restored.
 - **Not every new test was seen to fail without its fix.** Among those are the tests of S4044, W4060, W4161, W4020, P3590, S2700, S3003, W2890, W2321, W2851, L2856, K2871, W3020, W3026, P2591, P2823, S2822, S2422, P2437, P2433, P2670, S3090, S3077, S3000, T2462, W2893, W2895 and W2896, and most of the audit trail's.
 - **A change of timing may fail these:** the pinned seeds of open bugs, P51's and P2797's tests, `slow_lines.rs`, and the local shortage's scenario, which passes at its limit of 80%. P4080's rule was kept off links with no normal traffic, since it redrew P2797's seed to below its limit. Run the simulator's three suites before CI.
 - No fix's cost was benchmarked by itself.
+- [K2404](bugs/K2404.md)'s fix leaves a race in which two tokens both get a key, marked. A tester met it in 2 of 80 tries. It has no test, and so no line among the known issues.
 - A2402, L2405, L2411 and L2414 would not show, and have no test. P2429, P2436, S2419 and S2427 have no page. L1703's test should come back for 0.5.0.
 - The scripts of A2408, P2430, P2435, P2455, P2734, P3420, S2121, S2700, S3001 and S3002 go by timing, and so cannot fail.
 - Some fixes make a promise weaker: a pair may hold four quotas, a batch's `dec_keys` may wait 100 ms on a full line, tokens may wait an hour after `--stopped`, a key may last one more lifetime after a restart, and a master's extensions lost 23 bytes. A site whose standby is over 60 ms away has no cover. Huge pages cost the programs' address 9 of its 28 random bits. The changelog has the rest.
@@ -64,7 +65,7 @@ P2428, S2420, S11, P3, P3604, P3605 and P4000 are open.
 
 | Done when | State |
 |---|---|
-| 1. Stalls and cuts | [A silent standby is an heir](decisions/stalls-and-silence.md#the-heir), and the search requires that. A call that needs a new key gives it up (S3620), so the first scripts of S2417 and S2418 still fail now and then. Gateways name none (S3621). S2700 is fixed but for machines with one core. @@P2433@@ |
+| 1. Stalls and cuts | [A silent standby is an heir](decisions/stalls-and-silence.md#the-heir), and the search requires that. A call that needs a new key gives it up (S3620), so the first scripts of S2417 and S2418 still fail now and then. Gateways name none (S3621). S2700 is fixed but for machines with one core. P2433's script of a pause holds only on quiet cores. |
 | 2. `drill takeovers` | Not met. [It can collapse on a disk](bugs/S11.md), as 0.5.0 does, and the cause is not traced. |
 | 3. Half of the peak | One run on a busy host: kills and pauses missed 8, hung disks none, and stalls 786 |
 | 4. Slow lines | P3800 and S3703 are fixed. A first stall of 60 ms still costs the cover for a moment. |
@@ -109,8 +110,8 @@ P2790, P2792 to P2796, S76, S3593, P4080 and P4081 are [fixed](decisions/refusin
 |---|---|
 | 1. Testers | Twenty-eight have run. The last ones still found new bugs. |
 | 2. The code for 0.4.0 | The fixtures of 0.5.0 are in. `AFTER_0_4` [remains](decisions/upgrades.md), and the four fetchers of deeds are not one. |
-| 3 and 7. Fresh seeds | @@SEEDS@@ |
+| 3 and 7. Fresh seeds | **[23,250 ran](reviews/last-check-seeds-0.6.0.md) on the release's code, of the 100,000 that are asked for,** and nine failed. Five more failed among 25,200 on two builds just before. None lost a key, and each has a page. K4227's cause was not found. |
 | 4 and 5. Loose checks | [Listed](reviews/checks-to-restore.md), and not restored |
-| 6. A record of clients | @@RECORD@@ |
-| 7 to 9. Scripts, the audit, upgrades and installing | @@SCRIPTS@@ |
+| 6. A record of clients | [25 runs](reviews/last-check-0.6.0.md) showed no mismatched or reused key, and no fallen ID. They found L4260 and P4261. One missing `delivered` entry, 14 late or refused calls and four unserved pairs are not traced. |
+| 7 to 9. Scripts, the audit, upgrades and installing | [Four upgrades held, and so did installing from git](reviews/last-check-scripts-0.6.0.md). Of the first scripts, 268 of 293 hold, and 6 were not run. **The audit exits with 1.** @@AUDIT@@ The README's test command was not run on two cores. |
 | 10. The README and the manual | The promises and figures are this release's. **The manual has grown by 3%,** although its [finer rules](decisions/finer-rules.md) have moved out. |

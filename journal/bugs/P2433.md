@@ -11,6 +11,6 @@ The condition is in the path, so release 0.5.0 answers 404 and serves nothing. [
 
 **Cost.** A call that takes over 50 ms can cost the standby two more requests, which it declines before it parses them. At twice a site's capacity, the first form of this may have made more calls late ([P2428](P2428.md)). A standby then took its own late reading for silence, which it no longer does. And it passed a silent partner's calls on to it again, where it now serves them only if it takes over ([P2435](P2435.md)). That case was not measured again.
 
-Of the scripts that first showed it, that of the hand-over holds. That of the pause held in 9 of 10 runs on a very busy host, and the longest rekey then took 116 to 199 ms. In the other run it took 250 ms and 21 were missed, which is not traced.
+Of the scripts that first showed it, that of the hand-over holds. That of the pause held in 9 of 10 runs on a very busy host, and the longest rekey then took 116 to 199 ms. In the other run it took 250 ms and 21 were missed, which is not traced. On release 0.6.0 it failed 13 of 14 runs on a crowded host, at up to 268 ms, and held 4 of 4 on quiet cores.
 
 **Tests.** `crates/site/etsi/tests/hints.rs`, `crates/client/tests/suite/test_hints.py`, and `each_machine_tells_its_callers_of_the_other` in `crates/keybraid/tests/processes/standbys.rs`.

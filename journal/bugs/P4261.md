@@ -16,4 +16,4 @@
 
 **What a fix needs.** New calls must begin at the next machine once one is overdue at the first.
 
-**Test.** `bugs/cases/p4261_gateway_calls_a_paused_machine.py`.
+**Test.** `bugs/cases/p4261_gateway_calls_a_paused_machine.py`, expected to fail. It showed a wait of 2.9 s in 13 of 13 runs.

@@ -1285,6 +1285,7 @@ Each page says who found the bug, how it showed, its cause, the fix and its test
 - [P4181](P4181.md): after a hand-over, keys are issued for a dead node that once seemed far
 - [P4220](P4220.md) (**open**): a second try that is refused for a shortage ends a call whose first try is being served
 - [P4226](P4226.md) (**open**): a node with no standby can refuse just late as it starts with a backlog of deeds
+- [P4261](P4261.md) (**open**): a peer's machine that falls silent stops the keys across a gateway for 2 s
 
 ## Checks that judge wrongly
 
