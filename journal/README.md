@@ -195,6 +195,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [changed-checks-for-0.6.0](reviews/changed-checks-for-0.6.0.md): a verdict on each check that changed after those.
 - [last-check-0.6.0](reviews/last-check-0.6.0.md): recorded clients under faults, past capacity and against the 200 ms, on the last build of release 0.6.0.
 - [last-check-scripts-0.6.0](reviews/last-check-scripts-0.6.0.md): the older scripts, upgrades, the audit and installing, on the last build of release 0.6.0.
+- [last-check-seeds-0.6.0](reviews/last-check-seeds-0.6.0.md): its fresh seeds, and each that failed.
 
 ## Measurements
 
@@ -225,6 +226,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones. [S
 - [where-the-time-goes-after-0.5.0](measurements/where-the-time-goes-after-0.5.0.md): Tidewater on 118 machines after the work on speed, beside 0.5.0.
 - [where-the-time-goes](measurements/where-the-time-goes.md): Tidewater on 118 machines, beside their limit, and pushed until it breaks.
 - [fixes-beside-0.5.0](measurements/fixes-beside-0.5.0.md): steady load, takeovers and overload, before and after the next fixes.
+- [release-0.6.0](measurements/release-0.6.0.md): that release beside 0.5.0, with every run.
 
 The scripts in `measurements/` repeat some of these. A patch in `decisions/` is an option that was built and not kept.
 `unfinished/` has patches for open bugs, each described on its bug's page.

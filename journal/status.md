@@ -12,7 +12,7 @@ Where each issue stands at release 0.6.0. None is wholly met. The README lists e
 2. **Worse than 0.5.0.**
    - [P4162](bugs/P4162.md), the cost of [L3881](bugs/L3881.md)'s fix, and [S4100](bugs/S4100.md), the heir's. Both refuse calls that 0.5.0 served.
    - [P4000](bugs/P4000.md): past the door's capacity, callers that dial for each call get fewer rekeys.
-   - @@BENCH@@
+   - [The release's benchmark](measurements/release-0.6.0.md): **past capacity, service is erratic and critical rekeys can be missed** ([P2428](bugs/P2428.md#since-bursts-are-spared)). `50000-2-hops` serves 0.82 to 0.92 as much, and `large-keys` 0.95. None of those has a test of its own.
 3. **Attempts that failed** are on their pages: L2452, K3684, W2598, W3681, W3787 and P2438.
 
 The protocol is 7 and the store's format 8, behind the one gate `AFTER_0_5`.
@@ -58,7 +58,7 @@ Every bold bug is fixed. See [chores](decisions/chores.md), [the quota's overdra
 ## 82: overload
 
 [An overload is met earlier](decisions/meeting-an-overload.md), and a burst is no longer taken for one (P3606, P4102, P4103). P560 and P1265 are fixed. [Performance](../docs/performance.md) has the figures.
-**Its targets are not all met in three runs of three.** [The measurement](measurements/past-capacity.md) says what stands in the way: a refusal's cost allows callers that retry about 42%.
+**Its targets for what is served are missed, and that fix seems to have made an overload worse.** `reconnect` hangs no call. [The measurement](measurements/past-capacity.md) says what stands in the way: a refusal's cost allows callers that retry about 42%.
 P2428, S2420, S11, P3, P3604, P3605 and P4000 are open.
 
 ## 83: failover
@@ -113,5 +113,5 @@ P2790, P2792 to P2796, S76, S3593, P4080 and P4081 are [fixed](decisions/refusin
 | 3 and 7. Fresh seeds | **[23,250 ran](reviews/last-check-seeds-0.6.0.md) on the release's code, of the 100,000 that are asked for,** and nine failed. Five more failed among 25,200 on two builds just before. None lost a key, and each has a page. K4227's cause was not found. |
 | 4 and 5. Loose checks | [Listed](reviews/checks-to-restore.md), and not restored |
 | 6. A record of clients | [25 runs](reviews/last-check-0.6.0.md) showed no mismatched or reused key, and no fallen ID. They found L4260 and P4261. One missing `delivered` entry, 14 late or refused calls and four unserved pairs are not traced. |
-| 7 to 9. Scripts, the audit, upgrades and installing | [Four upgrades held, and so did installing from git](reviews/last-check-scripts-0.6.0.md). Of the first scripts, 268 of 293 hold, and 6 were not run. **The audit exits with 1.** @@AUDIT@@ The README's test command was not run on two cores. |
+| 7 to 9. Scripts, the audit, upgrades and installing | [Four upgrades held, and so did installing from git](reviews/last-check-scripts-0.6.0.md). Of the first scripts, 268 of 293 hold, and 6 were not run. **The audit exits with 1.** That was on ten saturated cores, and is not traced. A second run, on 16, exited with 0. The README's test command was not run on two cores. |
 | 10. The README and the manual | The promises and figures are this release's. **The manual has grown by 3%,** although its [finer rules](decisions/finer-rules.md) have moved out. |

@@ -1,6 +1,6 @@
 # P2428: far past capacity, refusals take the machine from callers that ignore its hints
 
-**Known issue.** At twice its capacity, a site serves about 40% of that capacity in time to callers that ignore `Keybraid-Pause-Ms` and retry at once, and at five times little but critical pairs. With standbys on the same cores, our own clients can get as little as half, and a few critical calls can be refused.
+**Known issue.** At twice its capacity, a site serves about 40% of that capacity in time to callers that ignore `Keybraid-Pause-Ms` and retry at once, and at five times little but critical pairs. With standbys on the same cores, our own clients can get as little as half, and a few critical calls can be refused. Without standbys the result [is erratic](#since-bursts-are-spared), and critical rekeys can be late.
 
 **Found by** `bench overload`. A model that studied overload traced it.
 
@@ -42,3 +42,15 @@ That patch is for release 0.5.0.
 **Cost.** A caller that retries in spite of a pause waits up to 160 ms for each refusal, and can go 15 s without a key while the overload lasts.
 
 **Test.** `refusals_take_the_machine` in `bugs/cases/p2428_far_past_capacity.py`. The tests in `throttle.rs` and `insistence.rs`, in `crates/site/node/src/key_service`, hold what is fixed.
+
+## Since bursts are spared
+
+[The release's benchmark](../measurements/release-0.6.0.md) served 64%, 69% and 26% of capacity, and missed 415, 0 and 589 critical rekeys, where 0.5.0 missed none. The lead model then ran `bench overload --duration 10` in turns on ten cores, before and after the last fixes:
+
+| Build | Served, of capacity | Median, ms | p99, ms | Calls over 200 ms | Critical rekeys missed |
+|---|---|---|---|---|---|
+| `533d7285` | 69%, 69%, 77% | 26, 26, 22 | 204, 157, 193 | None | None |
+| `8d9980bd` | 81%, 63%, 50% | 105, 37, 94 | 296, 284, 480 | 0, 246, 822 | None |
+
+So those fixes made it worse, probably [P3606](P3606.md)'s, which waits 0.2 s before it takes a rise for an overload. Pairs that each have one call in flight may then never show a lasting rise, or a queue of 75 ms. That is a guess, and this part has no test of its own.
+The fix was kept, since without it a site with a standby sheds up to half of a burst that is below its capacity ([P4103](P4103.md)).

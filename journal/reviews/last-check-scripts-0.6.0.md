@@ -28,6 +28,8 @@ The cores were saturated. The recorder and lone machines stalled for up to 4.7 s
 About 35,500 rekeys were missed in all, two thirds of them as `overloaded`. 0.5.0's run missed 4,831, with a fifth as many late by a stall. The two releases were not run side by side, so this cannot tell a slower build from a busier host.
 Six keys were lost with both of their nodes' disks, which the audit excuses.
 
+The lead model ran it once more on the same build, on 16 cores of a quieter host. That exited with 0, and broke no safety promise. It missed 4,149 rekeys, over half of them as `overloaded` just after the double blackout, and such refusals took a median of 277 ms. This does not explain the first run's findings.
+
 ## The scripts that failed
 
 Both sets ran at once on six cores, beside the upgrades. A failure is still counted if the script later held alone, or as a changed copy.
